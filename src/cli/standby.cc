@@ -58,7 +58,7 @@ Task<> run_locally(Invocation& invocation, const Options& options) {
     auto& [group, status] = *next++;
     LocalFolder folder(fs::path(options.folder) / group);
     try {
-      status.held = options.release ? co_await folder.release() : folder.peek().whole_moment();
+      status.held = options.release ? co_await folder.release() : folder.held();
       status.state = folder.is_released() ? State::kReleased : State::kFollowing;
       if (!status.held) {
         throw Error(ErrorCode::kFailed, "its disks {}hold no whole moment",

@@ -52,7 +52,7 @@ def write_pages(host, volume, count):
 
 def test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill(lab):
     lab.create_group("g")
-    lab.primary("g/v").write_bytes(os.urandom(96 * MiB) + bytes(MiB))
+    lab.primary("g/v").write_bytes(random.Random(0).randbytes(96 * MiB) + bytes(MiB))
     disk = shutil.copyfile(lab.primary("g/v"), lab.dir / "old")
     write_pages(lab.protect("g/v"), "g/v", 120)
     lab.wait("g", "shipped")
@@ -181,6 +181,7 @@ def test_failing_over_and_back_keeps_the_writes_that_were_never_shipped(lab, mak
     run("qemu-io", "-f", "raw", "-c", "write -P 7 1M 320k", uri)
     second.wait("g", "shipped")
     wait_until(lambda: "released" in standby.log.read_text(), "the standby to let go")
+    assert "in use" in once(first, "--take-back", expect=1)["error"]
     assert "released" in once(first, expect=1)["error"]
 
     back = once(first, to=old.parents[1])
@@ -236,7 +237,7 @@ def test_a_device_follows_until_another_program_writes_it(lab, folder):
 def test_mistakes_are_refused_and_change_nothing(lab):
     lab.create_group("g")
     lab.primary("g/v").write_bytes(content := os.urandom(MiB))
-    lab.protect("g/v")
+    host = lab.protect("g/v")
     lab.wait("g", "shipped")
     for wrong in ((), ("../g",), ("g", "--take-back"), ("g", "--at=latest"), ("g", "--onto", "v=/none")):
         lab.varve(*words(lab, *wrong), expect=2)
@@ -244,7 +245,9 @@ def test_mistakes_are_refused_and_change_nothing(lab):
     assert "no standby has kept" in lab.varve(*words(lab, "g", "--release"), expect=1).stderr
     assert "1h old yet" in once(lab, "--delay=1h", expect=5)["error"]
     assert list((lab.dir / "standby").iterdir()) == []
-    assert "in use" in once(lab, to=lab.dir / "primary", expect=1)["error"]
+    for _ in ("while its splitter runs", "and after that"):
+        assert "in use" in once(lab, to=lab.dir / "primary", expect=1)["error"]
+        host.stop()
     assert lab.primary("g/v").read_bytes() == content
     with lab.start_varve(*words(lab, "g")):
         wait_until(lambda: is_current(lab), "the standby")

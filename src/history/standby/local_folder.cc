@@ -160,10 +160,11 @@ Task<> LocalFolder::remove(std::string name) {
   });
 }
 
-StandbyNote LocalFolder::peek() const {
+std::optional<Held> LocalFolder::held() const {
   try {
     const Descriptor file(path_ / kStateFolder / kNoteFile, O_RDONLY);
-    return decode_note(file.read(0, file.size()));
+    const StandbyNote note = decode_note(file.read(0, file.size()));
+    return note.pending || (note.held && has_images(*this, *note.held)) ? note.whole_moment() : std::nullopt;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;
     return {};
@@ -172,6 +173,9 @@ StandbyNote LocalFolder::peek() const {
 
 Task<std::optional<Held>> LocalFolder::release() {
   co_await mark(kReleased);
+  const auto notice = runtime().at(now() + kLookPatience, [this] {
+    if (!state_) spdlog::info("waiting for a standby to let go of {}. If it hangs, kill it", path_.string());
+  });
   for (const Instant deadline = now() + kLockPatience; !state_;) {
     try {
       co_await lock();
@@ -183,7 +187,7 @@ Task<std::optional<Held>> LocalFolder::release() {
   StandbyNote note = co_await load_note(*this);
   co_await finish_step(*this, note);
   co_await mark(kHandedOver);
-  co_return note.whole_moment();
+  co_return held();
 }
 
 std::vector<std::string> groups_in(const fs::path& directory) {
@@ -207,7 +211,7 @@ Task<> release_disks(std::vector<fs::path> disks) {
   }
   for (const fs::path& place : places) {
     const LocalFolder folder(place);
-    if (folder.is_released() || folder.peek().whole_moment()) continue;
+    if (folder.is_released() || folder.held()) continue;
     throw Error(ErrorCode::kUsage,
                 "{} is a standby's, and holds no whole moment. To use its disks all the same, first run "
                 "`varve standby {} --to {} --release`",

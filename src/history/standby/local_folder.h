@@ -23,8 +23,8 @@ class LocalFolder : public Folder {
   Task<> rename(std::string from, std::string to) override;
   Task<> remove(std::string name) override;
 
-  // It needs no lock.
-  StandbyNote peek() const;
+  // The moment that the disks hold, or reach with no store. It needs no lock.
+  std::optional<Held> held() const;
 
   // Hands the disks over: once it returns, no standby writes them until it is told to take them back. Returns
   // the moment that they were left at, if they hold one.

@@ -14,6 +14,11 @@ constexpr SealedKind kNoteKind{"varve standby", 1};
 
 StandbyNote decode_note(const Bytes& stored) { return decode<StandbyNote>(kNoteKind.open(stored)); }
 
+bool has_images(const Folder& folder, const Held& held) {
+  return std::ranges::all_of(held.volumes,
+                             [&](const auto& entry) { return folder.has(image_name(entry.second.name)); });
+}
+
 Task<StandbyNote> load_note(Folder& folder) {
   const std::optional<Bytes> stored = co_await folder.state().load(kNoteFile);
   try {
@@ -67,7 +72,11 @@ Task<> take_back(Folder& folder) {
   try {
     StandbyNote note = co_await load_note(folder);
     if (!folder.is_released()) co_await finish_step(folder, note);
+    for (const auto& [volume, stamp] : note.disks) {
+      if (folder.has(image_name(volume))) co_await folder.open(image_name(volume));
+    }
   } catch (const Error& error) {
+    if (error.code() == ErrorCode::kExists) throw;
     spdlog::debug("the disks are taken as they are: {}", error.what());
   }
   co_await folder.state().remove(kNoteFile);

@@ -30,7 +30,7 @@ struct StandbyNote {
   std::optional<PendingStep> pending;
   std::map<std::string, DiskStamp> disks;      // By volume: those that hold the moment, as they were left.
   std::map<std::string, std::string> filling;  // By volume: the identity of each that is written in place.
-  std::string changed;                         // A volume whose disk was found to hold another's writes.
+  std::string changed;                         // A volume whose disk was found to be another's.
 
   // The moment, unless some disk is known not to hold it even after the pending step.
   std::optional<Held> whole_moment() const {
@@ -40,6 +40,8 @@ struct StandbyNote {
 
 StandbyNote decode_note(const Bytes& stored);
 
+bool has_images(const Folder& folder, const Held& held);
+
 // These need the folder's lock.
 Task<StandbyNote> load_note(Folder& folder);
 Task<> save_note(Folder& folder, const StandbyNote& note);
@@ -48,6 +50,7 @@ Task<> save_note(Folder& folder, const StandbyNote& note);
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks = {});
 
 // From now on the disks count as old ones that the standby has never seen, and it may write them again.
+// Throws kExists while one is in use.
 Task<> take_back(Folder& folder);
 
 // The end of a refusal.

@@ -148,7 +148,7 @@ class Service::Follower {
   void require_successor(const Catalogue& catalogue) {
     const std::optional<Held>& held = note_->held;
     if (!note_->changed.empty()) {
-      throw Error(ErrorCode::kFailed, "another program has written {}. {}",
+      throw Error(ErrorCode::kFailed, "another program has written {}, or had it in use. {}",
                   folder_->path_of(image_name(note_->changed)), kHowToTakeBack);
     }
     if (held && held->group != catalogue.group.id)
@@ -170,7 +170,8 @@ class Service::Follower {
     co_await open();
     require_successor(*catalogue);
     const std::optional<Held> before = note_->held;
-    const bool is_sound = has_seen_disks_ && before && !is_lost(*before, catalogue->state);
+    const bool is_sound =
+        has_seen_disks_ && before && has_images(*folder_, *before) && !is_lost(*before, catalogue->state);
     if (is_sound && before->time == time && before->sequence == catalogue->sequence) co_return;
 
     is_stepping_ = true;

@@ -12,6 +12,7 @@ namespace varve::standby {
 namespace {
 
 constexpr const char* kExtentsFile = "extents";
+constexpr Duration kProgressEvery = 30s;
 
 // Hands on all that a restore would write.
 class BatchTarget : public RestoreTarget {
@@ -75,7 +76,11 @@ class Step {
     }
 
     std::map<std::string, DiskStamp> stamps;
-    for (const auto& [id, volume] : target_.volumes()) stamps[volume.name] = co_await disks_[id]->stamp();
+    for (const auto& [id, volume] : target_.volumes()) {
+      stamps[volume.name] = co_await disks_[id]->stamp();
+      if (stamps[volume.name] != found_[id] && !blank_.contains(id) && !in_place_.contains(id))
+        throw Error(ErrorCode::kExists, "{} has changed meanwhile", folder_.path_of(image_name(volume.name)));
+    }
     for (const auto& [name, stamp] : note_.disks) {
       if (!stamps.contains(name)) renames_[image_name(name)] = fmt::format("{}.{}.retired", name, suffix_);
     }
@@ -111,9 +116,18 @@ class Step {
     const std::string image = image_name(volume.name);
     const std::string partial = fmt::format("{}/{}.partial", kStateFolder, volume.name);
     const bool is_new = !folder_.has(image);
-    StandbyDisk& disk = *(disks_[id] = co_await folder_.open(is_new ? partial : image));
+    std::string user;
+    try {
+      disks_[id] = co_await folder_.open(is_new ? partial : image);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kExists || is_new || note_.disks.contains(volume.name)) throw;
+      user = error.what();
+    }
+    // It has no stamp to go by, and must not take the disk when that splitter next restarts.
+    if (!user.empty()) co_await leave_alone(volume.name, user);
+    StandbyDisk& disk = *disks_[id];
     disk.require_room(volume.size);
-    const DiskStamp stamp = co_await disk.stamp();
+    const DiskStamp stamp = found_[id] = co_await disk.stamp();
 
     if (!is_new && note_.disks.contains(volume.name)) {
       if (stamp != note_.disks[volume.name]) co_await require_unchanged(volume.name, disk);
@@ -173,16 +187,24 @@ class Step {
       co_await find_differing(*base_, compared, folder_.state(), std::move(sink));
     };
     co_await race(fetch(*base_, check, {.list_parts = list}), found.get());
-    if (!is_changed) co_return;
-    note_.changed = name;
+    if (is_changed) co_await leave_alone(name, "another program has written " + path);
+  }
+
+  Task<> leave_alone(std::string volume, std::string why) {
+    note_.changed = std::move(volume);
     co_await save_note(folder_, note_);
-    throw Error(ErrorCode::kFailed, "another program has written {}. {}", path, kHowToTakeBack);
+    throw Error(ErrorCode::kFailed, "{}. {}", why, kHowToTakeBack);
   }
 
   Task<uint64_t> fetch(Moment& moment, BatchTarget& target, RestoreOptions how) {
     how.batch_bytes = limits_.batch_bytes;
     how.batches_in_flight = is_long_ ? StepLimits::kBatches : 2;
     how.place = QueuePlace{&limits_.fetches};
+    how.progress = [this, next = now() + kProgressEvery](uint64_t done, uint64_t total) mutable {
+      if (now() < next) return;
+      next = now() + kProgressEvery;
+      spdlog::info("{}: fetched {} of {}", group(), format_size(done), format_size(total));
+    };
     return restore(moment, target, *extents_, std::move(how));
   }
 
@@ -289,6 +311,7 @@ class Step {
   std::set<VolumeId> following_;  // They hold the base, and their changes have yet to be listed.
   ComparedDisks compared_;
 
+  std::map<VolumeId, DiskStamp> found_;
   std::list<SavedBytes> saving_;
   std::map<std::string, std::string> renames_;
   // The same position may be reached twice.
