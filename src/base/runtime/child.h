@@ -31,6 +31,9 @@ class Child {
   std::optional<int> poll();
   Task<int> wait();
 
+  // It may then outlive this process.
+  void leave_running() { code_ = code_.value_or(0); }
+
  private:
   pid_t pid_ = 0;
   std::optional<int> code_;

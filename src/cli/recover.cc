@@ -1,0 +1,390 @@
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include "base/runtime/child.h"
+#include "base/util/defer.h"
+#include "base/util/units.h"
+#include "cli/recovery_plan.h"
+#include "cli/scratch.h"
+#include "config/text.h"
+#include "history/standby/local_folder.h"
+#include "host/nbd/served.h"
+
+namespace varve::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kGroupsAtOnce = 64;
+constexpr Duration kPause = 200ms;
+constexpr Duration kStandbyPatience = 30s;
+constexpr Duration kSplitterPatience = 10min;
+
+struct Options {
+  std::string plan;
+  std::string report;
+  std::string resume;
+  bool test = false;
+  ReadingOptions reading{.cache = 2 * kGiB};
+};
+
+struct Member {
+  const PlannedGroup* planned = nullptr;
+  std::unique_ptr<Source> source;
+  std::unique_ptr<Moment> moment;
+  std::unique_ptr<nbd::Served> served;  // In a test.
+  std::optional<standby::Held> held;
+  std::string result = "not started";
+  std::optional<Duration> started;  // Both count from the command's start.
+  std::optional<Duration> healthy;
+};
+
+bool accepts_connections(const fs::path& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.native().copy(address.sun_path, sizeof address.sun_path) == sizeof address.sun_path)
+    throw Error(ErrorCode::kUsage, "{} is too long for a socket", path.string());
+  const int probe = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const Defer closing([probe] { ::close(probe); });
+  return ::connect(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+class Recovery {
+ public:
+  Recovery(Invocation& invocation, const Options& options, const RecoveryPlan& plan, Archive& archive,
+           fs::path report)
+      : invocation_(invocation),
+        options_(options),
+        plan_(plan),
+        archive_(archive),
+        report_(std::move(report)) {
+    for (const PlannedGroup& group : plan.groups) members_.push_back({&group});
+  }
+
+  Task<> run() {
+    const auto interrupted = [this]() -> Task<> {
+      co_await invocation_.loop().stop_requested();
+      throw Error(ErrorCode::kFailed, "it was interrupted");
+    };
+    co_await note_failure(race(bring_up(), interrupted()));
+    for (size_t left = options_.test ? members_.size() : 0; left > 0; --left)
+      co_await note_failure(take_down(members_[left - 1]));
+    write_report();
+    if (failure_) throw Error(*failure_);
+  }
+
+ private:
+  Task<> note_failure(Task<> work) {
+    try {
+      co_await work;
+    } catch (const Error& error) {
+      if (failure_) spdlog::error("{}", error.what());
+      if (!failure_) failure_ = error;
+    }
+  }
+
+  Task<> for_each_member(Task<> (Recovery::*step)(Member&)) {
+    return parallel_for(members_.size(), kGroupsAtOnce,
+                        [this, step](size_t i) { return (this->*step)(members_[i]); });
+  }
+
+  Task<> bring_up() {
+    if (options_.test) {
+      co_await serve_copies();
+    } else if (options_.resume.empty()) {
+      co_await for_each_member(&Recovery::check_ready);  // Of all of them, before the first is released.
+      if (!plan_.standby.empty()) co_await for_each_member(&Recovery::release);
+      co_await start_splitter();
+    }
+    serving_ = now() - began_;
+    for (Member& member : members_) co_await start(member);
+  }
+
+  Task<> open(Member& member, Point point) {
+    member.source = std::make_unique<Source>(archive_, member.planned->name);
+    member.source->give_up(options_.reading.given_up);
+    member.moment = co_await open_moment(*member.source, point, {});
+    const Moment& moment = *member.moment;
+    const Caveats caveats = caveats_of(*member.source, point, moment.mark().time);
+    member.held = {.time = moment.mark().time,
+                   .position = moment.position(),
+                   .volumes = moment.volumes(),
+                   .is_unproven = caveats.is_unproven,
+                   .warnings = caveats.warnings};
+    if (choose_volumes(moment, names_in(member.planned->disks)).size() < moment.volumes().size())
+      throw Error(ErrorCode::kUsage, "the plan lacks a disk for some volume of {}", member.planned->name);
+  }
+
+  standby::Held held_by_standby(const Member& member) const {
+    const auto held = standby::LocalFolder(plan_.standby / member.planned->name).held();
+    if (!held) {
+      throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}", plan_.standby.string(),
+                  member.planned->name);
+    }
+    return *held;
+  }
+
+  bool is_released(const Member& member) const {
+    return !plan_.standby.empty() && standby::LocalFolder(plan_.standby / member.planned->name).is_released();
+  }
+
+  Task<> open_copy(Member& member) {
+    const PlannedGroup& group = *member.planned;
+    if (is_released(member))
+      throw Error(ErrorCode::kFailed, "the standby's disks of {} are released, so it does not follow",
+                  group.name);
+    Point point = Latest{};
+    if (!plan_.standby.empty()) point = Resolved{held_by_standby(member).time};
+    co_await open(member, group.point.value_or(point));
+    const fs::path folder = scratch_.path() / group.name;
+    fs::create_directory(folder);
+    member.served =
+        std::make_unique<nbd::Served>(*member.moment, member.moment->volumes(),
+                                      std::max(16 * kMiB, options_.reading.cache / 4 / members_.size()),
+                                      nbd::scratch_overlays(folder), nbd::ServedOptions{.warms_up = true});
+  }
+
+  Task<> serve_copies() {
+    co_await for_each_member(&Recovery::open_copy);
+    nbd::Exports exports;
+    for (const Member& member : members_)
+      exports.insert(member.served->exports().begin(), member.served->exports().end());
+    socket_ = sockets_.path() / "nbd";
+    server_.emplace(nbd::ServerOptions{.listen = "unix:" + socket_.string()}, exports);
+  }
+
+  // A standby that stopped long ago must not become `latest` unnoticed.
+  Task<> check_ready(Member& member) {
+    const PlannedGroup& group = *member.planned;
+    try {
+      co_await invocation_.cluster().locate(group.name, kPatience);
+    } catch (const Error& error) {
+      throw Error(error.code(),
+                  "{}\nA recovery needs a cluster that has adopted the bucket. To rehearse, add --test",
+                  error.what());
+    }
+    if (is_released(member) && !group.point) co_return;
+    co_await open(member, group.point.value_or(Latest{}));
+    if (plan_.standby.empty()) co_return;
+    const Instant deadline = now() + std::min(kStandbyPatience, group.timeout);
+    for (standby::Held held; (held = held_by_standby(member)).position != member.moment->position();) {
+      if (now() > deadline) {
+        throw Error(ErrorCode::kFailed,
+                    "the standby holds {}@{}, and not {}. Let it catch up, or give that group point = "
+                    "\"position:{}\"",
+                    group.name, format_time(held.time), format_time(member.moment->mark().time),
+                    held.position.value);
+      }
+      co_await sleep_for(kPause);
+    }
+  }
+
+  Task<> release(Member& member) {
+    standby::LocalFolder folder(plan_.standby / member.planned->name);
+    co_await folder.release();
+    member.held = held_by_standby(member);
+  }
+
+  // The command may be the splitter, or may start it and exit.
+  Task<> start_splitter() {
+    std::vector<std::string> options;
+    std::vector<std::string> volumes;
+    if (plan_.standby.empty()) options.emplace_back("--fill");
+    for (const Member& member : members_) {
+      const std::string& group = member.planned->name;
+      options.insert(options.end(),
+                     {"--from", fmt::format("{}@position:{}", group, member.held.value().position.value)});
+      for (const auto& [id, volume] : member.held.value().volumes) {
+        const fs::path disk = plan_.standby.empty()
+                                  ? member.planned->disks.at(volume.name)
+                                  : plan_.standby / group / standby::image_name(volume.name);
+        volumes.push_back(fmt::format("{}/{}={}", group, volume.name, disk.string()));
+      }
+    }
+    std::vector<std::string> words{"/bin/sh", "-ec", plan_.protect, "sh"};
+    for (const auto& more : {options, volumes}) words.insert(words.end(), more.begin(), more.end());
+    const std::string log = report_ / "protect.log";
+    Child child(words, {{{"VARVE_SOCKET", socket_},
+                         {"VARVE_CONFIG", config_},
+                         {"VARVE_OPTIONS", fmt::to_string(fmt::join(options, " "))},
+                         {"VARVE_VOLUMES", fmt::to_string(fmt::join(volumes, " "))}},
+                        log});
+    spdlog::info("starting the splitter");
+    for (const Instant deadline = now() + kSplitterPatience; !accepts_connections(socket_);) {
+      if (child.poll().value_or(0) != 0 || now() > deadline)
+        throw Error(ErrorCode::kFailed, "no splitter serves {}: see {}", socket_.string(), log);
+      co_await sleep_for(kPause);
+    }
+    child.leave_running();
+  }
+
+  std::string log_of(const Member& member, std::string_view what) const {
+    return report_ / fmt::format("{}.{}.log", member.planned->name, what);
+  }
+
+  // With `repeats` it is run until it passes.
+  Task<> require_pass(const Member& member, std::string_view what, std::string command, Instant deadline,
+                      bool repeats = false) const {
+    ChildOptions how{{{"VARVE_GROUP", member.planned->name},
+                      {"VARVE_SOCKET", socket_},
+                      {"VARVE_POINT", member.held ? format_time(member.held->time) : ""},
+                      {"VARVE_TEST", options_.test ? "1" : ""}},
+                     log_of(member, what)};
+    const std::vector<std::string> words{"/bin/sh", "-ec", std::move(command)};
+    std::string outcome = "timed out";
+    do {
+      Child child(words, how);
+      while (!child.poll() && now() < deadline) co_await sleep_for(10ms);
+      const std::optional<int> code = child.poll();
+      if (code == 0) co_return;
+      if (code) outcome = fmt::format("exited with {}", *code);
+      if (repeats) co_await sleep_for(kPause);
+    } while (repeats && now() + kPause < deadline);
+    throw Error(ErrorCode::kFailed, "the {} command of {} {}: see {}", what, member.planned->name, outcome,
+                how.output);
+  }
+
+  Task<> start(Member& member) const {
+    const PlannedGroup& group = *member.planned;
+    spdlog::info("starting {}", group.name);
+    const Instant deadline = now() + group.timeout;
+    member.result = "failed";
+    member.started = now() - began_;
+    co_await require_pass(member, "start", group.start, deadline);
+    co_await require_pass(member, "health", group.health, deadline, true);
+    member.healthy = now() - began_;
+    member.result = "up";
+  }
+
+  // An application that was refused a read has shown nothing about its moment.
+  Task<> take_down(Member& member) const {
+    if (!member.started) co_return;
+    const std::string result = std::exchange(member.result, "failed");
+    co_await require_pass(member, "stop", member.planned->stop, now() + member.planned->timeout);
+    if (const auto& failure = member.served->read_failure()) throw Error(*failure);
+    if (!failure_) co_await member.moment->confirm_at_end();
+    member.result = result;
+  }
+
+  void write_report() {
+    const auto seconds = [](std::optional<Duration> time) { return time ? Json(to_seconds(*time)) : Json(); };
+    const auto rough = [](std::optional<Duration> time) { return time ? format_rough_duration(*time) : ""; };
+    Json groups = Json::array();
+    Table table{{"GROUP", "RESULT", "MOMENT", "ITS AGE", "STARTED AFTER", "UP AFTER"}};
+    std::string warnings;
+    for (const auto& [planned, source, moment, served, held, result, started, healthy] : members_) {
+      Json entry{{"group", planned->name},
+                 {"result", result},
+                 {"started_seconds", seconds(started)},
+                 {"up_seconds", seconds(healthy)}};
+      std::optional<Duration> age;
+      if (held) {
+        age = std::max<Duration>(0s, began_at_ - held->time);
+        entry.update({{"time", format_time(held->time)},
+                      {"position", held->position.value},
+                      {"age_seconds", seconds(age)},
+                      {"unproven", held->is_unproven},
+                      {"warnings", held->warnings}});
+        for (const std::string& warning : held->warnings) warnings += warning + ".\n";
+      }
+      groups.push_back(std::move(entry));
+      table.push_back({planned->name, result, held ? format_time(held->time) : "", rough(age), rough(started),
+                       rough(healthy)});
+    }
+    Json report{{"test", options_.test},
+                {"passed", !failure_},
+                {"began", format_time(began_at_)},
+                {"serving_seconds", seconds(serving_)},
+                {"up_seconds", seconds(members_.back().healthy)},
+                {"groups", groups},
+                {"report", report_.string()}};
+    if (failure_) report.update({{"error", failure_->what()}, {"exit_code", exit_code_of(failure_->code())}});
+    const std::string text =
+        fmt::format("{}\n{}The {} of {} has {}. Its report and logs are in {}", format_table(table), warnings,
+                    options_.test ? "test" : "recovery", format_time(began_at_),
+                    failure_ ? "failed" : "passed", report_.string());
+    invocation_.print(report, text);
+    write_private_file(report_ / "report.json",
+                       report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+    write_private_file(report_ / "report.txt", fmt::format("{}\n{}", text, failure_ ? failure_->what() : ""));
+  }
+
+  Invocation& invocation_;
+  const Options& options_;
+  const RecoveryPlan& plan_;
+  Archive& archive_;
+  fs::path report_;
+  std::string config_ = invocation_.options().config_file;
+  fs::path socket_ = plan_.socket;
+  Instant began_ = now();
+  Timestamp began_at_ = runtime().wall_time();
+  std::optional<Duration> serving_;
+  std::optional<Error> failure_;
+  ScratchFolder scratch_{options_.reading.scratch};
+  ScratchFolder sockets_{"/tmp"};  // A socket's path must be short.
+  std::vector<Member> members_;
+  std::optional<nbd::Server> server_;
+};
+
+Task<> run(Invocation& invocation, const Options& options) {
+  RecoveryPlan plan = load_recovery_plan(options.plan);
+  if (!options.resume.empty()) {
+    plan.groups.erase(plan.groups.begin(),
+                      std::ranges::find(plan.groups, options.resume, &PlannedGroup::name));
+    if (plan.groups.empty()) throw Error(ErrorCode::kUsage, "the plan has no group {:?}", options.resume);
+    if (!accepts_connections(plan.socket))
+      throw Error(ErrorCode::kUsage, "--resume needs the splitter that serves {}", plan.socket.string());
+  } else if (!options.test && accepts_connections(plan.socket)) {
+    throw Error(ErrorCode::kUsage,
+                "a splitter serves {} already. To go on with a recovery, give --resume GROUP. To rehearse, "
+                "give --test",
+                plan.socket.string());
+  }
+  const std::time_t began = runtime().wall_time().time_since_epoch() / 1s;
+  const fs::path report = fs::absolute(
+      options.report.empty() ? fmt::format("{}-{}-{:%Y%m%dT%H%M%SZ}", fs::path(options.plan).stem().string(),
+                                           options.test ? "test" : "recovery", fmt::gmtime(began))
+                             : options.report);
+  if (std::error_code error;
+      !fs::create_directories(report, error) && (error || !fs::is_empty(report, error))) {
+    throw Error(ErrorCode::kUsage, "cannot keep the report in {}: {}. Give --report DIR", report.string(),
+                error ? error.message() : "it is not empty");
+  }
+  ReadingOptions reading = options.reading;
+  reading.kit = plan.kit;
+  co_await with_archive(invocation, reading, [&](Archive& archive, ClusterClient*) -> Task<> {
+    Recovery recovery(invocation, options, plan, archive, report);
+    co_await recovery.run();
+  });
+}
+
+const Registration kRecover([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "recover", "Bring groups up on this host, in a plan's order", run);
+  command.add_option("PLAN", options.plan, "A TOML file with the groups, their disks and their commands")
+      ->required();
+  auto* test = command.add_flag(
+      "--test", options.test, "Rehearse on throwaway copies. It changes no disk, standby, cluster or bucket");
+  command.add_option("--resume", options.resume, "The splitter runs: go on with this group's start")
+      ->type_name("GROUP")
+      ->excludes(test);
+  command.add_option("--report", options.report, "A new folder for the report and the logs")
+      ->type_name("DIR");
+  command
+      .add_option("--give-up", options.reading.given_up,
+                  "Accept unproven moments that this host has not vouched for; may be repeated")
+      ->type_name("HOST")
+      ->allow_extra_args(false);
+  add_size(command, "--cache", options.reading.cache, "Memory for what has been fetched");
+  command.add_option("--scratch", options.reading.scratch, "For a test's copies, if not $TMPDIR or /var/tmp")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory);
+  add_examples(command, {"varve recover site-b.toml --test",
+                         "varve --config /etc/varve/host.toml recover site-b.toml"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,165 @@
+"""`varve recover PLAN`, as a test beside production and for real."""
+
+import json
+import os
+import shutil
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from lab.harness.mounts import CAN_MOUNT, mounted
+from lab.harness.postgres import PROGRAMS
+from lab.harness.programs import VARVE, MiB, run, wait_until
+
+IO = 'qemu-io -f raw "nbd+unix:///$VARVE_GROUP/v?socket=$VARVE_SOCKET"'
+
+
+@pytest.fixture
+def lab(make_lab, folder):
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    for group in ("db", "app"):
+        lab.create_group(group)
+        lab.primary(f"{group}/v").write_bytes(b"\1" * MiB)
+    lab.host = lab.protect("db/v", "app/v")
+    for group in ("db", "app"):
+        lab.wait(group, "shipped")
+    yield lab
+    with suppress(FileNotFoundError, ProcessLookupError):
+        os.kill(int((folder / "splitter.pid").read_text()), signal.SIGKILL)
+
+
+def write_plan(lab, folder, fills=False):
+    """Each application reads its volume and writes it. It is healthy unless the file `sick-GROUP` exists."""
+    splitter = f'exec varve protect --state {folder}/state --listen "unix:$VARVE_SOCKET" "$@"'
+    text = f"""
+        kit = "{lab.kit}"
+        socket = "{lab.sockets}/recovered"
+        protect = 'echo $$ > {folder}/splitter.pid; {splitter}'
+        {"" if fills else 'standby = "standby"'}
+    """
+    for group in ("db", "app"):
+        text += f"""
+            [[group]]
+            name = "{group}"
+            {f'disks = {{v = "{group}.img"}}' if fills else ""}
+            timeout = "5s"
+            start = '''
+                echo "start $VARVE_GROUP" >> {folder}/order
+                {IO} -c "read -P 1 4k 4k" -c "write -P 2 0 4k"
+            '''
+            health = 'test ! -e {folder}/sick-{group}; {IO} -c "read -P 2 0 4k"'
+            stop = 'echo "stop $VARVE_GROUP" >> {folder}/order'
+        """
+    (folder / "plan.toml").write_text(text)
+    return folder / "plan.toml"
+
+
+def recover(lab, plan, *arguments, expect=0):
+    report = ("--report", lab.fresh_path("report"))
+    return lab.json("recover", plan, *report, *arguments, config=lab.host_config, expect=expect)
+
+
+def results(report):
+    return [group["result"] for group in report["groups"]]
+
+
+def standby(lab, folder, *arguments):
+    return ("standby", "--all", "--to", folder / "standby", "--from-store", lab.kit, *arguments)
+
+
+def lose_the_site(lab, make_lab):
+    lab.host.kill()
+    lab.kill(*lab.names("node"), *lab.names("etcd"))
+    return make_lab(kit=lab.kit)
+
+
+def assert_protected(lab):
+    for group in ("db", "app"):
+        lab.wait(group, "protected")
+        assert (lab.restore(f"{group}@latest") / "v.img").read_bytes()[4095:4097] == b"\2\1"
+
+
+def test_a_test_changes_neither_production_nor_the_standby(lab, folder):
+    plan = write_plan(lab, folder)
+    assert "holds no moment of" in recover(lab, plan, "--test", expect=1)["error"]
+    lab.varve(*standby(lab, folder, "--once"))
+    lab.start_varve(*standby(lab, folder, "--every=200ms"))
+    report = recover(lab, plan, "--test")
+    with open(f"{report['report']}/report.json") as kept:
+        assert json.load(kept) == report
+    assert report["passed"] and report["groups"][0]["up_seconds"] <= report["groups"][1]["started_seconds"]
+    assert (folder / "order").read_text() == "start db\nstart app\nstop app\nstop db\n"
+
+    (folder / "sick-db").touch()
+    (folder / "order").unlink()
+    interrupted = lab.start_varve("recover", plan, "--test", "--report", folder / "cut")
+    wait_until((folder / "order").exists, "its start")
+    assert interrupted.stop() == 1
+    assert results(json.loads((folder / "cut/report.json").read_text())) == ["failed", "not started"]
+    assert (folder / "order").read_text() == "start db\nstop db\n"
+
+    lab.host.client("db/v").pwrite(b"live", MiB - 4)
+    lab.wait("db", "shipped")
+    live = b"\1" * (MiB - 4) + b"live"
+    wait_until(lambda: (folder / "standby/db/v.img").read_bytes() == live, "the standby")
+    assert lab.primary("db/v").read_bytes() == live and lab.group("db")["gaps"] == []
+
+
+def test_a_recovery_needs_an_adoption_and_a_current_standby_and_can_be_resumed(lab, make_lab, folder):
+    plan = write_plan(lab, folder)
+    lab.varve(*standby(lab, folder, "--once"))
+    lab.host.client("app/v").pwrite(b"late", MiB - 4)
+    lab.wait("app", "shipped")
+    second = lose_the_site(lab, make_lab)
+    assert "adopted the bucket" in recover(second, plan, expect=1)["error"]
+    second.varve("adopt", "--yes", "--fence")
+    assert "Let it catch up" in recover(second, plan, expect=1)["error"]
+    assert {each["state"] for each in lab.json(*standby(lab, folder, "--once"))["groups"]} == {"following"}
+
+    (folder / "sick-app").touch()
+    assert results(recover(second, plan, expect=1)) == ["up", "failed"]
+    (folder / "sick-app").unlink()
+    assert "--resume" in recover(second, plan, expect=2)["error"]
+    assert results(recover(second, plan, "--resume", "app")) == ["up"]
+    assert (folder / "order").read_text() == "start db\nstart app\nstart app\n"
+    assert_protected(second)
+
+
+@pytest.mark.skipif(not (CAN_MOUNT and PROGRAMS), reason="needs root, FUSE and PostgreSQL")
+def test_the_manuals_plan_brings_postgresql_up(lab, folder):
+    lab.create_group("shop")
+    lab.sockets.chmod(0o755)
+    with mounted(lab.protect("shop/data", size=128 * MiB).uris()[0], lab.sockets / "first", "ext4") as root:
+        shutil.chown(root, "postgres")
+        create = f"echo 'create table orders (n int)' | {PROGRAMS}/postgres --single -D db"
+        run("sh", "-c", f"{PROGRAMS}/initdb -N db && {create}", user="postgres", cwd=root)
+    lab.wait("shop", "shipped")
+    lab.varve(*standby(lab, folder, "--once"))
+    text = (Path(__file__).parents[2] / "docs/plans.md").read_text().split("```")[1].removeprefix("toml")
+    text = text.replace("/etc/varve/recovery-kit.toml", str(lab.kit)).replace("/srv", str(folder))
+    text = text.replace("/mnt", str(lab.sockets)).replace("/usr/lib/postgresql/15/bin", str(PROGRAMS))
+    (folder / "plan.toml").write_text(text.replace("10m", "2m"))
+    assert results(recover(lab, folder / "plan.toml", "--test")) == ["up"]
+
+
+@pytest.mark.parametrize(
+    "text, complaint",
+    [
+        ("kit = ", ":1: this is not valid TOML"),
+        ('standby = "s"', "name the recovery kit"),
+        ('kit = "k"\n[group]\nname = "g"', "[[group]]"),
+        ('kit = "k"\n[[group]]\nname = "g"', ":2: either the plan has standby"),
+        (
+            'kit = "k"\n[[group]]\nname = "g"\nhelth = "x"',
+            ':4: "helth" does not belong here; did you mean health',
+        ),
+        ('kit = "k"\n[[group]]\nname = "g"\ntimeout = 5', ':4: "timeout" needs some text'),
+        ('kit = "k"\nstandby = "s"\n[[group]]\nname = "g"\n[[group]]\nname = "g"', ":6: g is listed twice"),
+    ],
+)
+def test_a_wrong_plan_is_refused(folder, text, complaint):
+    (folder / "plan").write_text(text)
+    assert complaint in run(VARVE, "recover", "plan", "--test", cwd=folder, expect=2).stderr
+    assert os.listdir(folder) == ["plan"]
