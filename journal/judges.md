@@ -57,7 +57,7 @@ After that fix, 4 of 1,258 seeds with absent objects failed. Two were what it ha
 Four seeds failed at `2f0e5a74` on what the manual allows. Later changes have shifted them.
 
 **3428 and 3629** said that a moment "lacks what another wrote". Nobody else wrote. A host of a `gap` group was cut off, wrote alone, and went back with all its disks to just before that.
-A moment of its silence then restored as unproven, [as promised](../docs/hosts.md#when-the-cluster-stalls). `check_meddling_is_shown` took the old bytes for another program's.
+A moment of its silence then restored as unproven, [as promised](../docs/overload.md#the-policy). `check_meddling_is_shown` took the old bytes for another program's.
 It now accepts the mark, for such a host, from its snapshot until it serves again. A first form had no such end, and so excused every later unproven moment too.
 
 **8664** was refused because a group's only catalogue had gone to an empty store. That is right, and the judge knew only the words for a lost *newest* one.
@@ -114,7 +114,7 @@ The splitter cannot tell that write from one that every journal has lost, so the
 and only if it, or an earlier one since that host went down, was served as unproven. The change must be later than the moment, with the host down throughout.
 
 **43028** said that a change "after a clean stop" was not suspect. A host of a `gap` group stopped cleanly, started alone, wrote, and went back with both its disks to one time between that stop and that start. Its disks then agree with the log, so there is nothing to find.
-The manual [promises](../docs/hosts.md#when-the-cluster-stalls) that those moments are unproven, and the judge now requires that. Disks that go back to different times, or to before the stop, are judged as before.
+The manual [promises](../docs/overload.md#the-policy) that those moments are unproven, and the judge now requires that. Disks that go back to different times, or to before the stop, are judged as before.
 
 At `dbb4b5b4`, 4778 is [a bug](bugs/returned-copy-hides-a-lost-catalogue.md), and **892** was the judge. It said that a primary "came back without saved writes". Another program's write had left no evidence, and had outlasted a start.
 The application then wrote over its last 36 bytes, and a power cut undid that. The next start found those bytes where it was about to roll forward, and [kept the primary as it was](bugs/roll-forward-over-a-direct-write.md), without its unflushed writes.

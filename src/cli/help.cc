@@ -64,7 +64,7 @@ void use_plain_help(CLI::App& varve) {
 
 void sort_into_sections(CLI::App& varve) {
   const std::map<std::string, std::set<std::string>> sections = {
-      {"Commands to protect data", {"attach", "bookmark", "group", "protect", "volume", "wait"}},
+      {"Commands to protect data", {"attach", "bookmark", "bypass", "group", "protect", "volume", "wait"}},
       {"Commands to recover data",
        {"adopt", "bisect", "diff", "give-up", "history", "mount", "restore", "rollback", "serve"}},
       {"Commands to watch and check",

@@ -46,7 +46,8 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached, Epoch
                 .doubted = attached.state.doubt != Doubt::kNone,
                 .on_overload = group_.policy.on_overload,
                 .max_stall = group_.policy.max_stall,
-                .write_hash = attached.state.write_hash},
+                .write_hash = attached.state.write_hash,
+                .bypass_needs = attached.bypass_needs},
       began_(attached.state.session_began) {
   tasks_.spawn(run());
 }

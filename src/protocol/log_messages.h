@@ -76,7 +76,8 @@ struct VolumeView {
   VolumeState state;
   Position position;  // A committed record at which `state` holds.
   Timestamp time;
-  Timestamp retired_at;  // When a volume of this name was last retired, if ever.
+  Timestamp retired_at;       // When a volume of this name was last retired, if ever.
+  uint32_t bypass_needs = 0;  // As in WriteReply.
 };
 
 // Throws kDenied if the volume belongs to another host.
@@ -100,7 +101,8 @@ struct AttachRequest {
   uint64_t lineage = 0;  // As in Attach.
   std::optional<WriteId>
       last_write;       // If set, it also throws kExists unless that is the volume's last record.
-  Timestamp last_seen;  // As in Attach.
+  Timestamp last_seen;  // These two are as in Attach.
+  uint64_t state_id = 0;
 };
 
 // The leader's answer to a volume's frames: see frames.h.
@@ -114,7 +116,8 @@ struct WriteReply {
   double journal_pressure = 0;  // The share in use of the fullest journal. Copying should yield above a half.
   Position released;            // The store has the log up to here.
   bool in_first_copy = false;
-  uint64_t write_hash = 0;  // Of the record `saved`: see write_chain.h.
+  uint64_t write_hash = 0;    // Of the record `saved`: see write_chain.h.
+  uint32_t bypass_needs = 0;  // How many volumes the group has, if one splitter has them all. Otherwise zero.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

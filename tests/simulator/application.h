@@ -70,6 +70,7 @@ class Application {
 
   Record make_foreign_write();
   Image primary_content() const;
+  Timestamp last_saved_was_sent() const { return last_saved_was_sent_; }
 
   // Whether its host has lost its state, or may take the primary for another's work.
   bool is_confused() const;

@@ -202,7 +202,8 @@ bool Auditor::may_lack_writes(Window moment) const {
   const auto unheard = estate_.excuses.unheard_since.find(group_.name);
   if (unheard != estate_.excuses.unheard_since.end() && moment.to >= unheard->second) return true;
   return is_harmed_beyond(estate_) ||
-         (!given_up_.empty() && estate_.excuses.gap_groups.contains(group_.name));
+         (!given_up_.empty() &&
+          (estate_.excuses.gap_groups.contains(group_.name) || estate_.excuses.was_bypassed(group_.name)));
 }
 
 Task<> Auditor::probe() {
@@ -352,7 +353,8 @@ Task<> Auditor::audit_adopted() {
       continue;
     require(!error || (error->code() != ErrorCode::kDamaged &&
                        (may_lack_writes(target.window) || is_meddled_with() ||
-                        (!is_latest && may_have_expired(target)))),
+                        (!is_latest && (may_have_expired(target) ||
+                                        may_fall_to_a_bypass(bookmark_labels_.at(target.name)))))),
             "{}@{} was shipped, and is lost after an adoption: {}", group_.name, target.name,
             error ? error->what() : "");
   }
@@ -418,10 +420,11 @@ void Auditor::judge() const {
       require_no_later_point(restored, what);
     const bool may_lack = restored.is_unproven && may_lack_writes(at(restored.label).window);
     // A node that has just woken may label a tick too early. The image must then fit the label and the point.
-    const Window labelled = at(restored.label).window;
+    const Window labelled = reach_back_over_bypass(at(restored.label).window, restored.label);
     const bool may_part =
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
-    Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});
+    Windows common = intersect({reach_back_over_bypass(restored.target.window, restored.label)},
+                               {may_part ? Window{} : labelled});
     // Which labels are refused is known only once the cluster has been audited. It is judged again then.
     const bool is_placed =
         final_.position != Position{} && !is_inside(unplaced_times(final_), restored.label);

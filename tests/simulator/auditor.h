@@ -75,6 +75,9 @@ class Auditor {
   Windows prefixes_of(const Application& volume, const Restored& restored) const;
   void require_no_later_point(const Restored& restored, const std::string& what) const;
 
+  bool may_fall_to_a_bypass(Timestamp label) const;
+  Window reach_back_over_bypass(Window moment, Timestamp label) const;
+
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;
   bool may_seem_to_lack_writes(Timestamp label) const;

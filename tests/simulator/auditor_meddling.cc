@@ -26,6 +26,7 @@ bool Auditor::is_meddled_with() const {
 }
 
 bool Auditor::may_be_taken_back(Timestamp label) const {
+  if (may_fall_to_a_bypass(label)) return true;
   return std::ranges::any_of(volumes_, [&](const Application* volume) {
     const std::optional<Meddling>& meddling = volume->meddling;
     return meddling &&

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -16,7 +17,14 @@ struct Excuses {
   bool may_doubt_a_log() const { return !harmed_nodes.empty() && stopped_nodes.size() >= 2; }
 
   bool allows_gap(const std::string& group, Window gap) const {
-    return (lost_until && gap.from <= *lost_until) || meets(lapses, group, gap);
+    return (lost_until && gap.from <= *lost_until) || meets(lapses, group, gap) ||
+           std::ranges::any_of(bypasses, [&](const Bypass& bypass) {
+             return bypass.group == group && !intersect({bypass.order}, {gap}).empty();
+           });
+  }
+
+  bool was_bypassed(const std::string& group) const {
+    return std::ranges::count(bypasses, group, &Bypass::group) > 0;
   }
 
   void note_unheard(const std::string& group, Timestamp since) {
@@ -61,6 +69,13 @@ struct Excuses {
 
   std::set<std::string> gap_groups;       // At any time.
   std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.
+
+  struct Bypass {
+    std::string group;
+    Window order;
+    Timestamp kept_until = Timestamp::min();  // Its gap may take no earlier moment: a later write was saved.
+  };
+  std::list<Bypass> bypasses;
 
   std::set<std::string> stopped_groups;  // One of their splitters has been stopped cleanly.
 

@@ -1,7 +1,6 @@
 #include "simulator/host.h"
 
 #include "base/util/defer.h"
-#include "host/splitter/splitter.h"
 
 namespace varve::sim {
 
@@ -31,6 +30,26 @@ void HostMachine::note_failure(std::string_view volume, std::string_view why) {
   }
 }
 
+// An order that a crash cuts short may have taken effect, so each excuse stands until the answer ends it.
+Task<> HostMachine::obey_bypasses(splitter::Splitter& splitter) {
+  std::list<Excuses::Bypass>& all = estate_.excuses.bypasses;
+  while (true) {
+    co_await bypass_ordered_.wait();
+    std::map<std::string, std::list<Excuses::Bypass>::iterator> excuses;
+    for (const Application& application : applications) {
+      const std::string& group = application.group.name;
+      if (!excuses.contains(group))
+        excuses[group] = all.insert(all.end(), {group, {estate_.world.true_time()}});
+      excuses[group]->kept_until = std::max(excuses[group]->kept_until, application.last_saved_was_sent());
+    }
+    for (const auto& [group, outcome] : co_await splitter.bypass("operator")) {
+      excuses.at(group)->order.to = estate_.world.true_time();
+      if (outcome.kind != splitter::BypassOutcome::Kind::kBypassed) all.erase(excuses.at(group));
+    }
+    estate_.trouble_ahead.notify();
+  }
+}
+
 Task<> HostMachine::live() {
   const Defer ended([this] {
     for (Application& application : applications) application.after_stop();
@@ -52,6 +71,8 @@ Task<> HostMachine::live() {
   }
   options.copy_rate = std::max(options.copy_rate, bytes / 60);  // All must be copied soon after the faults.
   splitter::Splitter splitter(disk, cluster, options);
+  Scope bypassing;
+  bypassing.spawn(repeat("a bypass", 1s, [&] { return obey_bypasses(splitter); }));
   co_await splitter.start();
   for (const auto& [name, exported] : splitter.exports()) {
     auto& volume = dynamic_cast<splitter::Volume&>(*exported);

@@ -1,6 +1,7 @@
 // A host: a real splitter, and an application on each of its volumes.
 #pragma once
 
+#include "host/splitter/splitter.h"
 #include "simulator/application.h"
 
 namespace varve::sim {
@@ -18,6 +19,8 @@ class HostMachine : public Machine {
   // As SIGTERM does. It is down when this returns.
   Task<> shut_down();
 
+  void order_bypass() { bypass_ordered_.notify(); }
+
   bool is_serving() const { return phase_ == Phase::kServing; }
 
   std::deque<Application> applications;
@@ -27,12 +30,14 @@ class HostMachine : public Machine {
 
   Task<> live() override;
   void enter(Phase phase);
+  Task<> obey_bypasses(splitter::Splitter& splitter);
   void note_failure(std::string_view volume, std::string_view why);
 
   Phase phase_ = Phase::kStarting;
   bool terminated_ = false;
   bool supersedes_ = false;  // Its operator agrees to serve the disks as they are, once a start has asked.
   Signal changed_;
+  Signal bypass_ordered_;
 };
 
 }  // namespace varve::sim

@@ -31,6 +31,7 @@ Task<> Nemesis::run() {
   if (world_.chance(0.4)) kinds.push_back(&Nemesis::slow_processors);
   if (world_.chance(0.3)) kinds.push_back(&Nemesis::thin_link);
   if (!plan.overload && world_.chance(0.1)) co_await judge_a_grey_failure(estate_);
+  if (plan.bypasses) kinds.insert(kinds.end(), 1 + (kinds.size() / 3), &Nemesis::bypass);
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
   if (plan.wild_clocks || plan.one_wrong_clock) {
     kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);

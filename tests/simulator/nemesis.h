@@ -42,6 +42,7 @@ class Nemesis {
   Task<> jump_minority_of_clocks();
   Task<> crash_host();
   Task<> restart_host();
+  Task<> bypass();
   Task<> drain_node();
   Task<> move_log();
   Task<> change_policy();

@@ -59,6 +59,7 @@ Scenario Scenario::draw(World& world) {
   }
   plan.hosts = std::min(plan.hosts, plan.volumes.size());
   plan.snapshots = !plan.overload && world.chance(0.25);
+  plan.bypasses = !plan.meddling && !plan.wild_clocks && world.chance(0.3);
   return plan;
 }
 
@@ -75,6 +76,7 @@ std::string Scenario::describe() const {
   if (adoption) text += ", an adoption";
   if (absences) text += ", absent objects";
   if (snapshots) text += ", memory snapshots";
+  if (bypasses) text += ", bypasses";
   if (compressed) text += ", compressed data";
   for (const VolumePlan& volume : volumes) {
     const GroupInfo& group = groups[volume.group];

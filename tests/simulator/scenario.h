@@ -53,6 +53,8 @@ struct Scenario {
 
   bool snapshots = false;  // After the storm, nodes go back to a snapshot with their memory.
 
+  bool bypasses = false;  // Operators tell hosts to go on without the cluster, whether or not it is alive.
+
   std::string describe() const;
 };
 

@@ -17,8 +17,9 @@ struct S3Options {
   std::string access_key;
   std::string secret_key;
   std::string session_token;
-  std::string ca;     // PEM. If empty, the system's authorities.
-  std::string proxy;  // The environment's proxy variables are ignored.
+  std::string credential_process;  // A command that gives those three, if there is no `access_key`.
+  std::string ca;                  // PEM. If empty, the system's authorities.
+  std::string proxy;               // The environment's proxy variables are ignored.
   // Address the bucket as BUCKET.HOST. Off, since that needs a name in DNS for each bucket. Set it for a
   // store that refuses the bucket in the path. It gains nothing else, and has no journal entry.
   bool virtual_host = false;

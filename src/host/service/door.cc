@@ -9,7 +9,6 @@
 namespace varve::service {
 namespace {
 
-constexpr const char* kFile = "door";
 constexpr size_t kTokenSize = 16;
 
 // A copy of the directory has another.
@@ -21,16 +20,16 @@ std::string name_of(const std::filesystem::path& directory, std::string_view tok
 
 }  // namespace
 
-Task<std::shared_ptr<Descriptor>> open_door(Disk& state, std::filesystem::path directory) {
+Task<std::shared_ptr<Descriptor>> open_door(Disk& state, std::filesystem::path directory, const char* file) {
   std::string token = fmt::format("{:0{}x}", runtime().random(), kTokenSize);
   std::shared_ptr<Descriptor> door = LocalLink::listen(name_of(directory, token));
-  co_await state.overwrite(kFile, Bytes(std::move(token)));  // That works on a full disk too.
+  co_await state.overwrite(file, Bytes(std::move(token)));  // That works on a full disk too.
   co_return door;
 }
 
-std::unique_ptr<LocalLink> knock(const std::filesystem::path& directory) {
+std::unique_ptr<LocalLink> knock(const std::filesystem::path& directory, const char* file) {
   try {
-    const Bytes token = Descriptor(directory / kFile, O_RDONLY).read(0, kTokenSize);
+    const Bytes token = Descriptor(directory / file, O_RDONLY).read(0, kTokenSize);
     return LocalLink::connect(name_of(directory, token.text()));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;

@@ -9,9 +9,11 @@
 
 namespace varve::service {
 
-Task<std::shared_ptr<Descriptor>> open_door(Disk& state, std::filesystem::path directory);
+// `file` names the door: by default the one for successors.
+Task<std::shared_ptr<Descriptor>> open_door(Disk& state, std::filesystem::path directory,
+                                            const char* file = "door");
 
 // Nothing if no splitter listens. Throws kDenied for another user's.
-std::unique_ptr<LocalLink> knock(const std::filesystem::path& directory);
+std::unique_ptr<LocalLink> knock(const std::filesystem::path& directory, const char* file = "door");
 
 }  // namespace varve::service

@@ -4,6 +4,7 @@
 
 #include "base/io/kept_program.h"
 #include "host/nbd/connections.h"
+#include "host/service/bypass_door.h"
 #include "host/service/door.h"
 #include "host/service/standby.h"
 
@@ -79,6 +80,7 @@ void Station::make_volumes() {
   for (const auto& [name, primary] : primaries)
     settings.volumes.push_back({splitter::VolumeName::parse(name), primary.get()});
   volumes.emplace(*state, cluster, settings);
+  bypassing_.spawn(answer_bypasses(*this));
 }
 
 Task<> Station::reopen(nbd::Connections connections) {
@@ -110,6 +112,7 @@ Task<> Station::stop() {
 void Station::close() {
   server.reset();
   starting_.cancel();
+  bypassing_.cancel();
   volumes.reset();
   state.reset();
 }

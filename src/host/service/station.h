@@ -55,6 +55,7 @@ struct Station {
   void make_volumes();
 
   Scope starting_;
+  Scope bypassing_;
 };
 
 }  // namespace varve::service

@@ -1,6 +1,7 @@
 // What all the volumes of one splitter share.
 #pragma once
 
+#include "host/splitter/bypass_file.h"
 #include "host/splitter/copier.h"
 #include "protocol/read_runs.h"
 
@@ -28,6 +29,8 @@ struct Host {
 
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
   std::map<std::string, Instant> next_stall_warning;  // By group.
+  std::map<std::string, size_t> volumes_in;           // By group.
+  BypassFile bypasses{state, cluster};
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

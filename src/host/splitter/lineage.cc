@@ -69,8 +69,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   is_vetted_ = is_vetted_ || is_served;
   const bool is_present = is_known(view);
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
-  if (!is_present && !is_served && std::exchange(note_.max_stall, std::nullopt))
-    co_await replica_.ledger.save();
+  if (!is_present && !is_served && note_.forbid_going_alone()) co_await replica_.ledger.save();
   // A `--from` that was left on the command line spoke of the disk that an earlier process took.
   const bool has_claim =
       named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));

@@ -109,6 +109,15 @@ struct Note {
   // at this position, and had reached this write in earlier ones.
   Watermark recount;
 
+  // Set while the log knows that an operator may order this splitter to go on alone.
+  bool may_bypass = false;
+
+  // Returns whether that changes anything.
+  bool forbid_going_alone() {
+    const bool could_bypass = std::exchange(may_bypass, false);
+    return std::exchange(max_stall, std::nullopt) || could_bypass;
+  }
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
     if (!rollback_promises.empty()) rolled_back.clear();

@@ -32,6 +32,7 @@ Protection::~Protection() {
 
 Task<> Protection::start() {
   try {
+    co_await replica_.host.bypasses.open();
     co_await replica_.open();
   } catch (const Error& error) {
     replica_.path.fail(error);
@@ -39,7 +40,8 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
-  if (opener_.lineage().is_in_question()) note_.max_stall.reset();  // So it does not start alone.
+  may_have_noted_bypass_ = note_.may_bypass;
+  if (opener_.lineage().is_in_question()) note_.forbid_going_alone();
   begin_looking();
   life_.spawn(live());
   while (!is_serving() && !replica_.path.failure()) co_await changed_.wait();
@@ -57,11 +59,12 @@ Task<Error> Protection::wait_for_failure() {
 
 // An older splitter's crash outside a gap may have left the primary short of saved writes.
 bool Protection::may_start_alone() const {
-  return !is_serving() && note_.max_stall && (note_.is_written_through || note_.ahead);
+  return starts_in_bypass() ||
+         (!is_serving() && note_.max_stall && (note_.is_written_through || note_.ahead));
 }
 
 Duration Protection::patience() const {
-  if (note_.has_ended) return kShortestPatience;
+  if (note_.has_ended || starts_in_bypass()) return kShortestPatience;
   return may_start_alone() ? std::clamp(note_.max_stall.value_or(kPatience), kShortestPatience, kPatience)
                            : kPatience;
 }
@@ -72,7 +75,7 @@ Task<> Protection::live() {
     std::optional<Error> error;
     try {
       if (may_start_alone() && !complaint.empty() && now() - began >= patience()) co_await start_alone();
-      co_await join();
+      co_await race(join(), interrupt_start_for_bypass(began));
       complaint.clear();
       if (replica_.path.logging_period())
         co_await race(race(stay(), until_allowed_to_go_alone()), keep_copying());
@@ -82,7 +85,7 @@ Task<> Protection::live() {
     // Writes name their volume by a number, which a log that has lost it may have given to another. The next
     // attachment asks by name.
     if (error && error->code() == ErrorCode::kFenced && log_) {
-      note_.max_stall.reset();
+      note_.forbid_going_alone();
       error.reset();
     }
     leave();
@@ -142,7 +145,7 @@ Task<> Protection::end_protection() {
     co_return fail(Error(ErrorCode::kFailed, "its protection was ended with its primary half rolled back"));
   replica_.give_up_history();
   note_.has_ended = true;
-  note_.max_stall.reset();
+  note_.forbid_going_alone();
   note_.stopped = false;
   co_await deliver(replica_.ledger.save(), Promise<>());  // The disk must not go with the state directory.
   replica_.path.pass_through();
@@ -183,8 +186,11 @@ Task<> Protection::join() {
   }
   replica_.trust();
   if (can_end_doubt_before_gap(view.state)) co_await repeat_vouch_of_etcd();
-  const bool lapsed = admit_differences(view);
+  const std::optional<UnreportedBypass> bypass = unreported_bypass();
+  bool lapsed = admit_differences(view);
   co_await vouch();
+  if (bypass) co_await replica_.host.bypasses.note_reported(replica_.name.group, bypass->id);
+  if (path.is_alone() && !lapsed) lapsed = admit_differences(view);
   if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
     while (log_->progress().journal_pressure > kCrowded) {
       co_await sleep_for(kVouchEvery);
@@ -195,6 +201,7 @@ Task<> Protection::join() {
     co_await path.settle();  // A resize may have stalled.
     if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
   }
+  if (unreported_bypass()) throw Error(ErrorCode::kUnavailable, "the cluster was bypassed meanwhile");
   path.log_to(*log_);
   note_acknowledged();
   stage_ = is_serving() ? Stage::kServing : Stage::kStarting;
@@ -248,7 +255,7 @@ void Protection::fail(const Error& reason) {
   replica_.path.fail(reason);
   changed_.notify();
   // Its history is no longer this primary's business, so a later start must ask the cluster first.
-  note_.max_stall.reset();
+  note_.forbid_going_alone();
   if (is_serving()) budget_.spawn(deliver(replica_.ledger.save(), Promise<>()));
 }
 
@@ -269,6 +276,7 @@ Task<> Protection::stop() {
   note_acknowledged();
   const bool is_whole = path.is_idle() && replica_.is_reconciled() && knows_last_write();
   log_answers = log_answers && is_whole && path.logging_period();
+  if (log_answers) note_.may_bypass = false;  // So its group can gain another host, and wait for nobody.
   co_await replica_.take_stock();
   note_.stopped = is_whole;
   co_await replica_.ledger.save();

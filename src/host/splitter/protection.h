@@ -1,5 +1,5 @@
 // Keeps one volume attached to its group's log, and its history equal to its primary. Its start and its
-// stop are in protection.cc, and the rest in protection_vouching.cc and protection_gaps.cc.
+// stop are in protection.cc, and the rest in the other files protection_*.cc.
 #pragma once
 
 #include "host/splitter/session_opener.h"
@@ -58,6 +58,13 @@ class Protection {
   bool has_ended() const {
     return replica_.path.failure() || (replica_.path.passes_through() && !awaits_word_);
   }
+
+  // For bypass.cc. A volume that goes alone attaches again, and then reports the bypass.
+  bool takes_writes() const;
+  bool may_bypass() const;
+  std::optional<Timestamp> log_time() const;  // Now, or less.
+  Task<> until_log_answers();
+  void go_alone();
 
   VolumeId volume() const { return opener_.volume(); }
   Session session() const { return opener_.session(); }
@@ -118,6 +125,11 @@ class Protection {
   bool may_start_alone() const;
   bool has_stood_still() const;
   Duration patience() const;
+  std::optional<UnreportedBypass> unreported_bypass() const;
+  bool starts_in_bypass() const;
+  Task<> interrupt_start_for_bypass(Instant began);
+  bool can_ask_to_bypass(const WriteReply& progress) const;
+  Task<> forbid_bypass();
 
   Replica& replica_;
   Note& note_;
@@ -137,8 +149,9 @@ class Protection {
   Instant stays_until_;
   Instant withdrawn_at_;  // No vouch that takes going alone back can be saved after this.
   bool is_replaced_ = false;
-  bool has_found_difference_ = false;  // As `differs` in Lapse, until the way back has been named.
-  bool awaits_word_ = false;           // It passes through, and has not yet heard whether its group is back.
+  bool may_have_noted_bypass_ = false;  // A note that a crash could leave allows one.
+  bool has_found_difference_ = false;   // As `differs` in Lapse, until the way back has been named.
+  bool awaits_word_ = false;            // It passes through, and has not yet heard whether its group is back.
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;

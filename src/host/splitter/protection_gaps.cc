@@ -21,7 +21,8 @@ constexpr Duration kSoon = 5min;
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
 bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
-  const bool differs = has_to_copy() || replica_.path.is_alone() || view.state.size != size;
+  const bool differs =
+      has_to_copy() || replica_.path.is_alone() || unreported_bypass() || view.state.size != size;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
   if (differs) lapse();
   if (view.state.size != size) {
@@ -52,6 +53,7 @@ void Protection::lapse() {
     details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
     details.outside_change->after = std::min(details.outside_change->after, since);
   }
+  if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   Record record = make_record(RecordKind::kLapse, encode(details));
   record.offset = opener_.lost_by().time_since_epoch().count();
   log_->append(std::move(record));

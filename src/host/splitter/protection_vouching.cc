@@ -37,7 +37,8 @@ Task<> Protection::stay() {
     const bool is_due = progress.on_overload == OverloadPolicy::kGap ? now() - vouched >= kVouchEvery
                                                                      : promised_.until.has_value();
     const bool has_rechecked = promised_.rechecks && !note_.recheck;
-    if ((is_due || progress.doubted || has_rechecked) && vouching.size() == 0) {
+    const bool changes_bypass = can_ask_to_bypass(progress) != promised_.may_bypass_after.has_value();
+    if ((is_due || progress.doubted || has_rechecked || changes_bypass) && vouching.size() == 0) {
       vouched = now();
       vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
     }
@@ -99,17 +100,20 @@ Task<> Protection::vouch() {
   const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
   if (!may_go_alone) note_.max_stall.reset();
   if (!may_go_alone) withdrawn_at_ = Instant::max();
+  const bool asks_to_bypass = can_ask_to_bypass(progress);
+  if (!asks_to_bypass) co_await forbid_bypass();
   if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
   co_await log_->keep_epoch();
   const Instant sent = now();
   was_away_ = was_away_ || has_stood_still();
   const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value(),
-                      was_away_};
+                      was_away_, asks_to_bypass ? std::optional(progress.time) : std::nullopt};
   co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
   was_away_ = !promise.was_away && has_stood_still();
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
   promised_ = promise;
   withdrawn_at_ = std::min(withdrawn_at_, now());
+  if (asks_to_bypass) note_.may_bypass = may_have_noted_bypass_ = true;
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
 }

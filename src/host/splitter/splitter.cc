@@ -27,6 +27,7 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
   host_.inherited = options.inherited;
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
+    ++host_.volumes_in[name.group];
     if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {
       freezers_.try_emplace(name.group, state, name.group, hooks->second, options.shell,
                             [this] { return std::ranges::any_of(volumes_, &Volume::is_stalled); });

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "host/nbd/server.h"
+#include "host/splitter/bypass.h"
 #include "host/splitter/order_taker.h"
 
 namespace varve::splitter {
@@ -57,6 +58,8 @@ class Splitter {
 
   // Throws once no volume is left to serve.
   Task<> watch_for_failures();
+
+  Task<BypassOutcomes> bypass(std::string user) { return bypass_logs(host_, volumes_, std::move(user)); }
 
   // Thaws whatever is frozen.
   Task<> thaw();

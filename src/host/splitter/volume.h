@@ -21,6 +21,7 @@ class Volume : public nbd::Export {
   Task<> carry_out(const Order& order, OrderStatus& status);
 
   const VolumeName& name() const { return replica_.name; }
+  Protection& protection() { return protection_; }
   Session session() const { return protection_.session(); }
   bool is_in_rollback() const { return rollback_.is_bound(); }
   bool has_ended() const { return protection_.has_ended(); }

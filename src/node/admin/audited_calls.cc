@@ -5,6 +5,7 @@
 #include "config/pki.h"
 #include "node/admin/report_json.h"
 #include "node/collect/messages.h"
+#include "protocol/bypass_messages.h"
 #include "protocol/history_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/order_messages.h"
@@ -35,9 +36,26 @@ std::string name_of(Directory& directory, GroupId id) {
   return fmt::to_string(id.value);
 }
 
+// A host must not be able to push the other entries out, so it waits between two of its own.
+void hear_of_bypasses(RpcServer& server, AuditLog& audit) {
+  const auto next = std::make_shared<std::map<std::string, Instant>>();
+  server.handle<AuditBypassRequest>(
+      {Role::kHost}, [&audit, next](Identity host, AuditBypassRequest request) -> Task<Done> {
+        Instant& allowed = next->try_emplace(host.name, now()).first->second;
+        if (now() < allowed) throw Error(ErrorCode::kUnavailable, "that host has just reported a bypass");
+        allowed = now() + 10s;
+        const BypassAct& act = request.act;
+        co_await audit.record(
+            host, "bypass",
+            fmt::format("by {} at {}: {}", act.user, format_time(act.at), fmt::join(act.groups, ", ")));
+        co_return Done{};
+      });
+}
+
 }  // namespace
 
 void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
+  hear_of_bypasses(server, audit);
   const auto group = [&directory](const auto& request) { return name_of(directory, request.group); };
   // Every command that reads history through the cluster begins with this call.
   record<BucketKeyRequest>(server, audit,

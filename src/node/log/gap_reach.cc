@@ -11,9 +11,7 @@ constexpr Duration kLongestReach = 24h;
 Timestamp earliest_gap(const GroupState& log, const VolumeState& volume) {
   const Timestamp limit = log.time - kLongestReach;
   if (volume.doubted_at > limit) return limit;
-  const bool was_silent = log.time < volume.silent_until + kLongestUnchecked;
-  const Timestamp heard = was_silent ? std::min(volume.silent_from, volume.clean_at) : volume.clean_at;
-  return std::max(limit, heard - kLongestUnchecked);
+  return std::max(limit, volume.heard_before_silence(log.time) - kLongestUnchecked);
 }
 
 void limit_reach(const GroupState& log, const VolumeState& volume, Record& record) {

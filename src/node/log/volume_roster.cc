@@ -5,6 +5,7 @@
 #include "base/util/defer.h"
 #include "base/util/names.h"
 #include "node/log/log_end.h"
+#include "stored/format/bypass_rule.h"
 
 namespace varve {
 namespace {
@@ -21,6 +22,7 @@ VolumeView VolumeRoster::view(const GroupState& state, const Identity& caller,
                               const std::string& name) const {
   check_name("volume", name);
   VolumeView result{.group = leader_->group(), .position = state.position, .time = state.time};
+  result.bypass_needs = bypass_needs(state);
   if (const auto retired = state.retired.find(name); retired != state.retired.end())
     result.retired_at = retired->second;
   if (const auto id = state.find_volume(name)) {
@@ -88,7 +90,7 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
     steps.push_back({arrival,
                      found->id,
                      {request.volume, caller.name, request.session, request.size, 0, request.lineage,
-                      Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen},
+                      Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen, request.state_id},
                      (!may_have_a_splitter(found->state) || found->state.given_up) &&
                          found->state.session != request.session});
   }

@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "node/log/gap_reach.h"
+#include "stored/format/bypass_rule.h"
 #include "stored/format/outages.h"
 #include "stored/format/write_chain.h"
 
@@ -195,7 +196,8 @@ void WriteAdmission::append(Feed& feed, size_t count) {
                          leader_->pressure().fullness,
                          leader_->released().position,
                          volume.phase == VolumePhase::kFirstCopy,
-                         volume.write_hash};
+                         volume.write_hash,
+                         bypass_needs(head)};
   if (reply.position <= leader_->committed().position) return feed.back.answer(reply);
   if (std::exchange(feed.last_answer, reply.position) != reply.position)
     answers_.push_back({&feed, feed.head.session, feed.back.channel(), reply});

@@ -48,7 +48,8 @@ bool GroupState::is_protected() const {
   return !volumes.empty() && std::ranges::all_of(volumes, [](const auto& entry) {
     const VolumeState& volume = entry.second;
     return volume.phase == VolumePhase::kProtected && !volume.must_vouch() && !volume.given_up &&
-           !volume.rollback && !volume.is_in_step && !volume.mismatch;
+           !volume.rollback && !volume.is_in_step && !volume.mismatch &&
+           !(volume.may_bypass && volume.vouched_until);
   });
 }
 

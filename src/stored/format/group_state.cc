@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/util/defer.h"
+#include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 #include "stored/format/write_chain.h"
@@ -117,6 +118,7 @@ void suspect_before_gap(GroupState& state, const VolumeState& volume, Timestamp 
 
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
+  if (details.bypassed_at) hold_bypassers_from(state, volume, *details.bypassed_at);
   if (details.cannot_vouch) withhold(state, volume, time);
   if (!details.outside_change) stop_expecting(state, volume, time + 1ns);
   if (volume.phase != VolumePhase::kFirstCopy) {
@@ -181,11 +183,14 @@ void attach(GroupState& state, const Record& record) {
         details.last_seen == Timestamp{} ? record.time : std::min(details.last_seen, record.time);
   volume.session_began = record.position;
   state.attachments = details.attachments;
+  note_splitter(volume, details);
+  count_splitters(state);
 }
 
 // Returns whether it changes more than how far the volume is vouched for.
 bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
-  const auto [until, rechecks, says_it_was_away] = decode<Vouch>(record.payload);
+  const auto details = decode<Vouch>(record.payload);
+  auto [until, rechecks, says_it_was_away, may_bypass_after] = details;
   // If this is still set, it is back from a clean stop too soon to have started alone.
   const bool was_away = says_it_was_away && !volume.may_start_alone;
   if (was_away && volume.vouched_until) {
@@ -193,6 +198,8 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
     leave_unproven(state, std::min(was_served ? volume.doubted_since : record.time, *volume.vouched_until),
                    std::min(until.value_or(record.time), record.time));
   }
+  if (is_overtaken(state, details)) until = volume.vouched_until.value_or(record.time);
+  volume.may_bypass = may_bypass_after.has_value();
   const bool routine = volume.doubt == Doubt::kNone && !says_it_was_away &&
                        until.has_value() == volume.vouched_until.has_value() &&
                        rechecks == volume.rechecked_since.has_value();
@@ -214,6 +221,7 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   } else {
     volume.vouched_until = until ? std::optional(record.time) : std::nullopt;
   }
+  if (!routine) hold_bypassers_beside(state, volume);
   return !routine;
 }
 
@@ -233,6 +241,7 @@ void retire(GroupState& state, const Record& record) {
     state.retired.erase(
         std::ranges::min_element(state.retired, {}, [](const auto& entry) { return entry.second; }));
   state.volumes.erase(record.volume);
+  count_splitters(state);
   state.close_finished_outages();
 }
 
@@ -317,6 +326,9 @@ void note_step(GroupState& state, VolumeState& volume, const Record& record) {
 
 // Returns whether the record is news.
 bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& record) {
+  // A splitter gives up bypassing before it detaches.
+  if (record.kind == RecordKind::kDetach && std::exchange(volume.may_bypass, false))
+    volume.vouched_until.reset();
   const Defer heard([&, may_start_alone = record.kind == RecordKind::kDetach && volume.vouched_until] {
     volume.clean_at = record.time;
     volume.may_start_alone = may_start_alone;
@@ -348,6 +360,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       if (volume.phase != VolumePhase::kProtected) volume.end_doubt();
       if (volume.phase == VolumePhase::kFirstCopy) volume.compared_at = record.time;
       volume.phase = VolumePhase::kProtected;
+      hold_bypassers_beside(state, volume);
       state.close_finished_outages();
       break;
     case RecordKind::kLapse:
@@ -468,6 +481,8 @@ bool GroupState::expire_alerts(Timestamp now) {
 void GroupState::add_volume(VolumeId id, const Attach& details, Timestamp since) {
   volumes[id] = {.name = details.volume, .host = details.host, .size = details.size};
   last_volume = std::max(last_volume, id);
+  note_splitter(volumes[id], details);
+  count_splitters(*this);
   if (first_point) open_outage(first_copies, since);
   note_copying(*this, since);
 }

@@ -96,6 +96,8 @@ struct VolumeState {
   bool awaits_copies = false;           // Its doubt also ends by the word of Placement::unheard.
   uint64_t step_left = 0;               // How many changes its step still lacks.
   bool is_in_step = false;              // It has some of them, so no moment is a point.
+  uint64_t splitter = 0;                // Names the host and the state directory of the last attachment.
+  bool may_bypass = false;              // As in its last Vouch.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -118,6 +120,11 @@ struct VolumeState {
   void end_doubt() {
     doubt = Doubt::kNone;
     given_up = awaits_copies = false;
+  }
+
+  // When its splitter was last heard. Records that end a recent silence may have been sent before that.
+  Timestamp heard_before_silence(Timestamp time) const {
+    return time < silent_until + kLongestUnchecked ? std::min(silent_from, clean_at) : clean_at;
   }
 
   // In a log that has reached `time`, the last moment that does not wait for its splitter's word.
@@ -208,6 +215,9 @@ struct GroupState {
   // Times whose labels no independent clock has borne out: for good, and so far. Ask unconfirmed_times().
   std::vector<Outage> unconfirmed;
   std::optional<Timestamp> unconfirmed_after;
+
+  // Set while one splitter has every volume: since when, or when it last reported a bypass.
+  std::optional<Timestamp> one_splitter_since;
 
   LogMark mark() const { return {position, hash}; }
 

@@ -125,7 +125,8 @@ struct Attach {
   uint64_t attachments = 0;
   uint64_t lineage = 0;  // See host/splitter/lineage.h.
   Unused primary;
-  Timestamp last_seen;  // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
+  Timestamp last_seen;    // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
+  uint64_t state_id = 0;  // Names the splitter's state directory. Zero before 0.4.0.
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
@@ -140,6 +141,9 @@ struct Vouch {
   // It has started, or its host has stood still, since its last vouch. So it may be a snapshot of a splitter
   // that went on alone, and it cannot speak for the time in between.
   bool was_away = false;
+
+  // If an operator may later order a bypass: the newest log time that it has heard of. See bypass_rule.h.
+  std::optional<Timestamp> may_bypass_after;
 };
 
 struct Detach {
@@ -190,6 +194,9 @@ struct Lapse {
   std::optional<Timestamp> spares_until;
 
   bool differs = false;  // The primary was found to differ from history, so the moment before is pinned.
+
+  // The splitter has bypassed the log, with all its volumes of the group. The gap begins no later than this.
+  std::optional<Timestamp> bypassed_at;
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -76,6 +76,7 @@ class TestHost {
   void kill() { running_.reset(); }
   void power_cut();
   void cut_off();
+  Task<BypassOutcomes> bypass() { return running_->splitter.bypass("operator"); }
 
   nbd::Export& volume() { return volume("g/" + volume_name); }
   nbd::Export& volume(const std::string& name) { return *running_->splitter.exports().at(name); }

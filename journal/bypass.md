@@ -1,0 +1,50 @@
+# Bypass
+
+## The problem
+
+In a `slow` group, a cluster that is down stops every application, and nobody could free them. `group set --on-overload gap` needs a node and etcd.
+The only way out was to stop the application, point it at the primary, and pay a full copy afterwards.
+
+Going alone was built already, for `gap` groups. What makes it safe there is that the log refuses every moment after a splitter's last vouch. A `slow` group promises the
+opposite: a dead host costs no moment. And a cluster cannot tell a dead host from one that is cut off and was bypassed.
+
+## Options
+
+| Design | Verdict |
+| --- | --- |
+| Always allow it, and open the gap afterwards | Serves torn groups while the host is away. It is the planted bug `bypass-a-group-across-hosts` |
+| Every splitter vouches, as in a `gap` group | A dead host costs all later moments |
+| Allow it where all volumes have one host's name | Two splitters can share a config, as all of the lab's do. And the host's knowledge can be stale: another may join while it is cut off |
+| Know a splitter by its process | After a crash, a volume that is left out would count as another splitter's, and hold the group's moments |
+| A new policy, `--allow-bypass`, for groups across hosts | It would be `--on-overload gap` with an endless `--max-stall`. That option takes 24 h already, so the manual names it instead |
+| All hosts of a group bypass together, with a code that the operator carries from one to the next | It keeps both promises for groups across hosts, with no consent beforehand. Not built: it needs a durable promise on each host, and a way to take that back |
+| **The log records the right to bypass, and honours it for free only while one splitter has every volume** | Built. [The rules](../docs/design/bypass.md) |
+
+A held volume is a volume with a `vouched_until`. So refusals, `give-up`, withheld moments, status and shipping needed no change.
+
+## "A group on one host cannot tear" is not quite so
+
+Three ways were found while designing, and the model has a planted bug for each.
+
+- Its volumes come back one by one. The first would close the gap before the second had reported. A barrier in the splitter fails if the second is left out after a restart, so the log holds it.
+- A second host joins during the bypass.
+- A vouch that was sent before the cut arrives after either, and would end the hold.
+
+For the last, the first idea was that a vouch which keeps the right never ends a hold. Then each volume gives the right up after every bypass, just when a second outage is likely.
+The second was to number the bypasses, and let a volume's own report end its hold. With three volumes, two late reports of an earlier bypass defeat that. One time for the whole group, `one_splitter_since`, does both jobs.
+
+## What it costs
+
+- One case costs a `slow` group moments that it had before: its only splitter is silent without a clean stop, and a second splitter then joins while a volume stays with the first. The first may be bypassed, and no
+  design could tell. Retiring or moving that volume, or giving the host up, ends the wait. The alternative was to refuse the newcomer, which holds an application hostage instead.
+- A clean stop that the log hears gives the right up, so that this case needs a crash. In return such a host cannot start without the cluster. A stop during the outage keeps the right.
+- The gap begins at an estimate of the log's time. Beginning at the last time heard would be simpler, but would take a bookmark made just before the outage.
+- On the write path: four bytes in each reply. The right rides on the vouch that each attachment makes anyway.
+
+By reading, `Protection::join` had an old hole: a `gap` volume that went alone during its first vouch, with journals over 65% full, went on vouching before it had lapsed. It now lapses first. No test shows the old behaviour.
+
+## Checks
+
+`models/bypass.pml` has 889,879 states with two bypasses, and finds its five planted bugs. The simulator draws bypasses in about a fifth of its seeds, but not together with meddling or wild clocks.
+It found one bug: if the host had been given up meanwhile, the gap began at a later failover, and the moments in between stayed points.
+`tests/system/test_bypass.py` runs the real programs with nodes and etcd killed, and with the host's packets dropped.

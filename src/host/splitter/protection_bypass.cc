@@ -1,0 +1,65 @@
+// Protection's part in a bypass. bypass.cc decides for the whole group.
+#include "host/splitter/protection.h"
+
+namespace varve::splitter {
+
+bool Protection::takes_writes() const {
+  const WritePath& path = replica_.path;
+  return !path.failure() && !path.passes_through() && (is_serving() || path.logging_period());
+}
+
+bool Protection::may_bypass() const {
+  return note_.may_bypass || note_.max_stall || replica_.path.is_alone();
+}
+
+std::optional<Timestamp> Protection::log_time() const {
+  if (stage_ != Stage::kServing || session() == Session{}) return std::nullopt;
+  return std::max(replica_.clean_now().in_log, log_ ? log_->progress().time : Timestamp{});
+}
+
+Task<> Protection::until_log_answers() {
+  std::optional<uint64_t> asked_in;
+  for (WriteId asked; !replica_.path.passes_through(); co_await sleep_for(10ms)) {
+    const std::optional<uint64_t> period = replica_.path.logging_period();
+    if (!period) continue;
+    if (std::exchange(asked_in, period) != period)
+      asked = std::max(log_->last_appended(), log_->progress().saved + 1);
+    if (log_->progress().saved >= asked) co_return;
+    report_check();
+  }
+}
+
+void Protection::go_alone() {
+  if (!takes_writes()) return;
+  replica_.path.go_alone();
+  changed_.notify();
+}
+
+std::optional<UnreportedBypass> Protection::unreported_bypass() const {
+  return replica_.host.bypasses.unreported(replica_.name.group);
+}
+
+bool Protection::starts_in_bypass() const { return !is_serving() && note_.may_bypass && unreported_bypass(); }
+
+// A bypass outlasts a restart, but the cluster gets its chance first.
+Task<> Protection::interrupt_start_for_bypass(Instant began) {
+  while (!is_serving()) {
+    co_await sleep_for(kGlance);
+    if (starts_in_bypass() && now() - began >= kLeastWaitToStartAlone)
+      throw Error(ErrorCode::kUnavailable, "the cluster is bypassed");
+  }
+  co_await Promise<>().get();
+}
+
+bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
+  return progress.on_overload == OverloadPolicy::kSlow && progress.bypass_needs > 0 &&
+         progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
+}
+
+Task<> Protection::forbid_bypass() {
+  note_.may_bypass = false;
+  if (may_have_noted_bypass_) co_await replica_.ledger.save();
+  may_have_noted_bypass_ = false;
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,52 @@
+#include "stored/format/bypass_rule.h"
+
+namespace varve {
+namespace {
+
+void hold(VolumeState& volume, Timestamp after) {
+  if (!volume.may_bypass) return;
+  volume.vouched_until = std::min(volume.vouched_until.value_or(after), after);
+  // Nothing waits for a host that was given up. Its gap begins where its unproven moments do.
+  if (volume.given_up) volume.doubted_since = std::min(volume.doubted_since, after);
+}
+
+}  // namespace
+
+void note_splitter(VolumeState& volume, const Attach& details) {
+  const uint64_t splitter = details.state_id == 0 ? 0 : checksum(as_view(details.host), details.state_id) | 1;
+  if (std::exchange(volume.splitter, splitter) != splitter) volume.may_bypass = false;
+}
+
+void count_splitters(GroupState& state) {
+  const uint64_t first = state.volumes.empty() ? 0 : state.volumes.begin()->second.splitter;
+  const auto is_same = [&](const auto& entry) { return entry.second.splitter == first; };
+  if (first == 0 || !std::ranges::all_of(state.volumes, is_same)) {
+    state.one_splitter_since.reset();
+  } else if (!state.one_splitter_since) {
+    state.one_splitter_since = state.time;
+  }
+}
+
+void hold_bypassers_beside(GroupState& state, const VolumeState& writer) {
+  if (state.one_splitter_since || writer.phase != VolumePhase::kProtected) return;
+  for (auto& [id, volume] : state.volumes) {
+    if (volume.splitter != writer.splitter) hold(volume, state.time - 1ns);
+  }
+}
+
+// A bypass follows the sending of the splitter's last record, so no host can withdraw older moments.
+void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timestamp bypassed_at) {
+  for (auto& [id, volume] : state.volumes) {
+    if (volume.splitter != reporter.splitter) continue;
+    const Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
+    hold(volume, std::min(std::max(bypassed_at, earliest), state.time - 1ns));
+  }
+  if (state.one_splitter_since) state.one_splitter_since = state.time;
+}
+
+bool is_overtaken(const GroupState& state, const Vouch& vouch) {
+  return vouch.may_bypass_after &&
+         *vouch.may_bypass_after < state.one_splitter_since.value_or(Timestamp::max());
+}
+
+}  // namespace varve

@@ -1,0 +1,31 @@
+// How a log keeps its group whole, though a splitter that it cannot hear may have been told to bypass it.
+//
+// While one splitter has every volume, the log's end is a state that the group once had, whatever that
+// splitter has written since. So its silence holds no moment back. Once another writer can go on, a volume
+// that may bypass is held: later moments wait for its word, as they do in a `gap` group. See docs/overload.md
+// and models/bypass.pml.
+#pragma once
+
+#include "stored/format/group_state.h"
+
+namespace varve {
+
+// Call these as a volume is attached, and after one has come or gone.
+void note_splitter(VolumeState& volume, const Attach& details);
+void count_splitters(GroupState& state);
+
+// For when a volume's writes begin to make points.
+void hold_bypassers_beside(GroupState& state, const VolumeState& writer);
+
+// For a lapse that reports a bypass. The splitter's other volumes may not have been heard yet.
+void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timestamp bypassed_at);
+
+// Whether the volume may have bypassed the log since it made this vouch, while others went on.
+bool is_overtaken(const GroupState& state, const Vouch& vouch);
+
+// As in WriteReply.
+inline uint32_t bypass_needs(const GroupState& state) {
+  return state.one_splitter_since ? static_cast<uint32_t>(state.volumes.size()) : 0;
+}
+
+}  // namespace varve
