@@ -33,7 +33,7 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
   if (own.encryption_key && own.encryption_key != kit.encryption_key)
     throw Error(ErrorCode::kFailed, "{} has another encryption key than this config", file.string());
   if (kit.s3.access_key.empty() || !kit.s3.session_token.empty()) {
-    const bool has_keys = !kit.s3.access_key.empty();
+    const bool has_keys = !kit.s3.access_key.empty() || kit.s3.takes_keys_from_process();
     doctor.note(
         {has_keys ? Severity::kWarning : if_unproven, kSubject,
          file.string() + " has no lasting keys for the store",
@@ -47,6 +47,7 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
                  "If the cluster has moved to another bucket, change store.url in every copy of the kit."});
   }
   kit.s3.patience = kStorePatience;
+  kit.s3.may_go_direct = true;
   const Bucket bucket = invocation.open_store(kit);
   const bool has_history = (co_await read_label(bucket, 0)).has_value();
   co_await bucket.store.list(roster_series(bucket).folder());

@@ -175,13 +175,14 @@ void apply_overrides(Config& config, const Overrides& overrides) {
 
 StoreConfig load_recovery_kit(const Path& file, const Overrides& flags) {
   StoreConfig store = load_config(file, flags).store;
+  store.s3.may_go_direct = !flags.contains("store.proxy");
   try {
     require_store(store);
   } catch (const Error&) {
     throw Error(ErrorCode::kUsage,
                 "{} is not a whole recovery kit: it needs store.url, store.access_key, store.secret_key and "
                 "store.encryption_key. The store's keys may also be given as VARVE_STORE_ACCESS_KEY, "
-                "VARVE_STORE_SECRET_KEY and VARVE_STORE_SESSION_TOKEN",
+                "VARVE_STORE_SECRET_KEY and VARVE_STORE_SESSION_TOKEN, or by store.credential_process",
                 file.string());
   }
   return store;
@@ -221,6 +222,8 @@ void require_authorities(const Config& config) {
 }
 
 void require_store(const StoreConfig& store) {
+  if (store.s3.takes_keys_from_process())
+    return require({.store = store}, {"store.url", "store.encryption_key"});
   require({.store = store}, {"store.url", "store.access_key", "store.secret_key", "store.encryption_key"});
 }
 

@@ -97,7 +97,8 @@ void save_recovery_kit(const std::filesystem::path& file, const Config& cluster)
           "Varve recovery kit. With this file and {}, any group can be restored:\n"
           "  varve restore GROUP@latest --to DIR --from-store THIS-FILE\n"
           "Without its encryption key, nothing can. Keep a copy away from this site, and keep it secret.",
-          has_temporary_keys ? "keys that may read the bucket" : "nothing else"));
+          has_temporary_keys || s3.takes_keys_from_process() ? "keys that may read the bucket"
+                                                             : "nothing else"));
 }
 
 }  // namespace varve

@@ -163,6 +163,10 @@ const std::vector<Setting>& all_settings() {
       setting<Pem, kStore, kS3, &S3Options::ca>("store.ca", "The store's authority, if the system lacks it"),
       setting<Text, kStore, kS3, &S3Options::session_token>("store.session_token", "For temporary keys"),
       setting<Text, kStore, kS3, &S3Options::proxy>("store.proxy", "The URL of an HTTP proxy"),
+      setting<Pem, kStore, kS3, &S3Options::proxy_ca>("store.proxy_ca",
+                                                      "The proxy's authority, if not the store's"),
+      setting<Text, kStore, kS3, &S3Options::credential_process>("store.credential_process",
+                                                                 "A command that prints the store's keys"),
       setting<Switch, kStore, kS3, &S3Options::virtual_host>("store.virtual_host", "Use BUCKET.HOST"),
       setting<LockPeriod, kStore, kS3, &S3Options::lock>(
           "store.lock", "The period of Object Lock, if not the bucket's default"),

@@ -37,7 +37,7 @@ Address listen_address(const Address& address) {
   boost::system::error_code is_name;
   boost::asio::ip::make_address(host, is_name);
   if (!is_name) return address;
-  return (host == "localhost" ? "127.0.0.1:" : "0.0.0.0:") + port;
+  return (host == "localhost" ? "127.0.0.1:" : "[::]:") + port;
 }
 
 }  // namespace varve

@@ -16,6 +16,7 @@ struct HttpOptions {
   std::string certificate;
   std::string key;
   std::string proxy;
+  std::string proxy_ca;  // PEM. Trusted for the proxy, beside the system's authorities.
 };
 
 using HttpHeaders = std::map<std::string, std::string>;  // Names are in lower case.
@@ -29,6 +30,7 @@ struct HttpRequest {
   uint8_t priority = 0;  // Under an upload cap, the lowest goes first.
   bool once = false;     // Not resent even when a kept connection turns out to be dead.
   bool fresh = false;    // It takes no kept connection.
+  bool direct = false;   // It does not use the proxy.
 };
 
 enum class HttpOutcome : uint8_t {
@@ -42,6 +44,7 @@ struct HttpResponse {
   HttpOutcome outcome = HttpOutcome::kBroken;
   std::string problem;  // Unless it was answered in full.
   int status = 0;
+  bool proxy_answered = false;  // To the request for a tunnel.
   HttpHeaders headers;
   Bytes body;
 

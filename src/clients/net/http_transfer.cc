@@ -18,6 +18,9 @@ constexpr uint64_t kBulkBuffer = 512 * kKiB;
 constexpr Duration kLongestStarvation = 2s;
 constexpr uint64_t kTrickle = 4 * kKiB;
 
+// A name may move while its old address goes on answering, and a busy connection would never follow it.
+constexpr Duration kConnectionToANameLasts = 30s;
+
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
 HttpTransfer& transfer_of(void* pointer) { return *static_cast<HttpTransfer*>(pointer); }
@@ -34,7 +37,8 @@ HttpOutcome outcome_of(CURLcode code, bool sent) {
 
 HttpPeer peer_of(const HttpRequest& request, const HttpOptions& options) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
-  curl_url_set(url.get(), CURLUPART_URL, (options.proxy.empty() ? request.url : options.proxy).c_str(),
+  curl_url_set(url.get(), CURLUPART_URL,
+               (options.proxy.empty() || request.direct ? request.url : options.proxy).c_str(),
                CURLU_GUESS_SCHEME | CURLU_NON_SUPPORT_SCHEME);
   const auto part = [&](CURLUPart which) {
     char* text = nullptr;
@@ -55,7 +59,7 @@ CURL* HttpTransfer::start() {
   set(CURLOPT_URL, request_.url.c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_PATH_AS_IS, 1L);
-  set(CURLOPT_PROXY, link_.options.proxy.c_str());
+  set(CURLOPT_PROXY, request_.direct ? "" : link_.options.proxy.c_str());
   set(CURLOPT_NOPROXY, "");
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TCP_KEEPALIVE, 1L);
@@ -95,6 +99,7 @@ void HttpTransfer::configure_addresses() {
   addresses_.reset(
       curl_slist_append(nullptr, fmt::format("{}:{}:{}", host, port, fmt::join(numbers, ",")).c_str()));
   set(CURLOPT_RESOLVE, addresses_.get());
+  set(CURLOPT_MAXLIFETIME_CONN, long{kConnectionToANameLasts / 1s});
 }
 
 void HttpTransfer::configure_tls() {
@@ -104,6 +109,7 @@ void HttpTransfer::configure_tls() {
   };
   set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   set_pem(CURLOPT_CAINFO_BLOB, link_.options.ca);
+  set_pem(CURLOPT_PROXY_CAINFO_BLOB, link_.options.proxy_ca);
   set_pem(CURLOPT_SSLCERT_BLOB, link_.options.certificate);
   set_pem(CURLOPT_SSLKEY_BLOB, link_.options.key);
   if (!link_.options.ca.empty()) set(CURLOPT_CAINFO, nullptr);
@@ -209,6 +215,8 @@ void HttpTransfer::finish(CURLcode code) {
   long status = 0;
   curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
   response.status = static_cast<int>(status);
+  curl_easy_getinfo(handle_.get(), CURLINFO_HTTP_CONNECTCODE, &status);
+  response.proxy_answered = status != 0;
   for (curl_header* header = nullptr;
        (header = curl_easy_nextheader(handle_.get(), CURLH_HEADER, -1, header));) {
     response.headers[boost::to_lower_copy(std::string(header->name))] = header->value;

@@ -7,6 +7,7 @@
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
 #include "clients/net/address_book.h"
+#include "clients/net/tcp_listener.h"
 #include "clients/net/tls_connection.h"
 
 namespace varve {
@@ -24,9 +25,7 @@ class TlsListener : public Listener {
   TlsListener(std::shared_ptr<const TlsContext> context, const Address& address)
       : context_(std::move(context)) {
     try {
-      acceptor_ =
-          tcp::acceptor(acceptor_.get_executor(),
-                        *tcp::resolver(acceptor_.get_executor()).resolve(host_of(address), port_of(address)));
+      acceptor_ = listen_on_tcp(address);
     } catch (const boost::system::system_error& error) {
       throw Error(ErrorCode::kFailed, "cannot listen on {}: {}", address, error.code().message());
     }

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <regex>
@@ -37,6 +38,11 @@ S3Problem problem_in(const Bytes& body) {
 
 bool is_one_of(std::string_view code, std::initializer_list<std::string_view> codes) {
   return std::ranges::find(codes, code) != codes.end();
+}
+
+bool refuses_keys(const S3Problem& problem) {
+  return is_one_of(problem.code, {"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken",
+                                  "InvalidToken", "InvalidTokenId", "TokenRefreshRequired"});
 }
 
 std::string advice_on(const S3Problem& problem, const HttpResponse& response, const std::string& region) {
@@ -105,7 +111,9 @@ std::string lock_date(Timestamp until) {
 
 S3Store::Session::Session(S3Options options)
     : options_(std::move(options)),
-      http_({.ca = options_.ca, .proxy = options_.proxy}),
+      http_({.ca = options_.ca,
+             .proxy = options_.proxy,
+             .proxy_ca = options_.proxy_ca.empty() ? options_.ca : options_.proxy_ca}),
       wants_md5_(options_.lock > 0s) {
   static const std::regex kUrl(R"((https?)://([-\w.:\[\]]+)/([-\w.]+)(?:/+([^?#]*?))?/*)");
   std::smatch parts;
@@ -129,7 +137,7 @@ bool S3Store::Session::take_keys(const S3Options& fresh) {
   return true;
 }
 
-HttpRequest S3Store::Session::prepare(const S3Call& call, unsigned stalls) const {
+HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys, unsigned stalls) const {
   std::string path = options_.virtual_host ? "" : "/" + bucket_;
   if (!call.key.empty() || path.empty()) path += "/" + uri_encode(call.key, "/");
   std::string query;
@@ -149,29 +157,59 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, unsigned stalls) const
       .priority = static_cast<uint8_t>(call.urgency),
       .fresh = stalls > 0};  // If one kept connection has died unseen, the others may have too.
   request.headers["host"] = host_;
-  if (!options_.session_token.empty()) request.headers["x-amz-security-token"] = options_.session_token;
+  if (!keys.session_token.empty()) request.headers["x-amz-security-token"] = keys.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.
   const Timestamp signed_at = time();
   if (call.is_new_version && options_.lock > 0s) {
     request.headers["x-amz-object-lock-mode"] = lock_mode(false);
     request.headers["x-amz-object-lock-retain-until-date"] = lock_date(signed_at + options_.lock);
   }
-  sign(request.headers, call.method, path, query, {options_.access_key, options_.secret_key, options_.region},
+  sign(request.headers, call.method, path, query, {keys.access_key, keys.secret_key, options_.region},
        signed_at);
   // So that a throttled upload costs no uplink.
   if (size >= kAskBeforeSending && may_ask_before_sending_) request.headers["expect"] = "100-continue";
   return request;
 }
 
+Task<HttpResponse> S3Store::Session::send(const S3Call& call, unsigned stalls) {
+  const bool runs_process = options_.takes_keys_from_process();
+  StoreKeys keys{options_.access_key, options_.secret_key, options_.session_token};
+  if (runs_process) keys = co_await process_.keys();
+  HttpResponse response = co_await send_by_any_route(prepare(call, keys, stalls));
+  if (!runs_process || response.status / 100 != 4 || !refuses_keys(problem_in(response.body)))
+    co_return response;
+  if (!co_await process_.replace(keys)) co_return response;
+  keys = co_await process_.keys();
+  co_return co_await send_by_any_route(prepare(call, keys, stalls));
+}
+
+Task<HttpResponse> S3Store::Session::send_by_any_route(HttpRequest request) {
+  if (options_.proxy.empty() || !options_.may_go_direct) co_return co_await http_.send(std::move(request));
+  request.direct = goes_direct_;
+  HttpResponse first = co_await http_.send(request);
+  if (first.outcome != HttpOutcome::kNotSent || first.proxy_answered) co_return first;
+  request.direct = !request.direct;
+  HttpResponse second = co_await http_.send(request);
+  if (second.outcome == HttpOutcome::kNotSent) {
+    second.problem = fmt::format("{}, and {}", first.problem, second.problem);
+  } else if (!std::exchange(goes_direct_, request.direct) && goes_direct_) {
+    spdlog::warn("the kit's store.proxy cannot be reached, so the store is reached directly: {}",
+                 first.problem);
+  }
+  co_return second;
+}
+
 void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
   const std::string what = fmt::format("{} {}://{}/{}{}", call.method, scheme_, host_,
                                        options_.virtual_host ? "" : bucket_ + "/", call.key);
   if (response.outcome == HttpOutcome::kUntrusted) {
-    throw Error(ErrorCode::kDenied, "{}: {}; check store.ca", what, response.problem);
+    throw Error(ErrorCode::kDenied, "{}: {}; check store.ca{}", what, response.problem,
+                options_.proxy.empty() ? "" : ", or for the proxy store.proxy_ca");
   }
   if (response.outcome != HttpOutcome::kAnswered) {
     if (response.status == 0) last_silence_ = now();
-    throw Error(ErrorCode::kUnavailable, "{}: {}", what, response.problem);
+    throw Error(ErrorCode::kUnavailable, "{}: {}{}", what, response.problem,
+                options_.proxy.empty() ? "" : "; check store.proxy too");
   }
   const S3Problem problem = problem_in(response.body);
   const bool answered = problem.code.empty() ? response.status / 100 == 2
@@ -198,8 +236,12 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
     wants_md5_ = true;
     kind = ErrorCode::kUnavailable;
   }
+  std::string advice = advice_on(problem, response, options_.region);
+  if (options_.takes_keys_from_process() && refuses_keys(problem))
+    advice = "; " +
+             (process_.failure().empty() ? "check what store.credential_process prints" : process_.failure());
   const Error error(kind, "{}: the store answered {} {} ({:.200}){}", what, response.status, problem.code,
-                    problem.message, advice_on(problem, response, options_.region));
+                    problem.message, advice);
   if (problem.code == "InvalidObjectState") throw ObjectRefused(error);
   throw Error(error);
 }
@@ -226,7 +268,7 @@ Task<> S3Store::Session::call(S3Call call) {
       call.headers["content-md5"] = co_await md5_of(call.body);
     ++requests_;
     const Instant began = now();
-    const HttpResponse response = co_await http_.send(prepare(call, stalls));
+    const HttpResponse response = co_await send(call, stalls);
     std::exception_ptr failure;
     try {
       judge(call, response);
@@ -247,7 +289,7 @@ Task<std::optional<Error>> S3Store::Session::try_once(S3Call call) {
   const auto slot = co_await lanes_.at(static_cast<size_t>(call.urgency)).acquire();
   call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
   ++requests_;
-  const HttpResponse response = co_await http_.send(prepare(call, 0));
+  const HttpResponse response = co_await send(call, 0);
   try {
     judge(call, response);
   } catch (const Error& error) {

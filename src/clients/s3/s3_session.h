@@ -8,6 +8,7 @@
 
 #include "base/util/error.h"
 #include "clients/net/http.h"
+#include "clients/s3/credential_process.h"
 #include "clients/s3/retry.h"
 #include "clients/s3/s3_store.h"
 
@@ -60,7 +61,9 @@ class S3Store::Session {
  private:
   Task<std::optional<Error>> try_once(S3Call call);
   Task<bool> is_refused_alone(const S3Call& call);
-  HttpRequest prepare(const S3Call& call, unsigned stalls) const;
+  Task<HttpResponse> send(const S3Call& call, unsigned stalls);
+  Task<HttpResponse> send_by_any_route(HttpRequest request);
+  HttpRequest prepare(const S3Call& call, const StoreKeys& keys, unsigned stalls) const;
   void judge(const S3Call& call, const HttpResponse& response);
   void note_date(const HttpResponse& response, Instant asked);
 
@@ -70,6 +73,8 @@ class S3Store::Session {
   std::string bucket_;
   std::string prefix_;
   HttpClient http_;
+  CredentialProcess process_{options_.credential_process};
+  bool goes_direct_ = false;  // The proxy could not be reached, and the store could.
   RetryBudget budget_;
   Duration clock_error_{};  // The store's clock less ours, once it has refused ours.
   bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.

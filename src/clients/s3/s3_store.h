@@ -20,6 +20,10 @@ struct S3Options {
   std::string credential_process;  // A command that gives those three, if there is no `access_key`.
   std::string ca;                  // PEM. If empty, the system's authorities.
   std::string proxy;               // The environment's proxy variables are ignored.
+  std::string proxy_ca;            // PEM. If empty, `ca`.
+  // Set for a recovery kit, whose proxy may have been lost with its site. A node never goes around its proxy.
+  // See journal/real-networks.md.
+  bool may_go_direct = false;
   // Address the bucket as BUCKET.HOST. Off, since that needs a name in DNS for each bucket. Set it for a
   // store that refuses the bucket in the path. It gains nothing else, and has no journal entry.
   bool virtual_host = false;
@@ -30,6 +34,8 @@ struct S3Options {
   // 64 that were visible. Set it against ransomware, unless the bucket's default retention does that already.
   // See journal/object-lock.md.
   Duration lock{};
+
+  bool takes_keys_from_process() const { return access_key.empty() && !credential_process.empty(); }
 };
 
 // Since the start, retries included.

@@ -13,6 +13,7 @@
 #include "base/util/defer.h"
 #include "clients/net/key_renewal.h"
 #include "clients/net/percent.h"
+#include "clients/net/tcp_listener.h"
 
 namespace varve {
 namespace {
@@ -108,9 +109,7 @@ HttpsServer::HttpsServer(const WebConfig& config, Handler handler)
     SSL_CTX_set_min_proto_version(listening_->tls.native_handle(), TLS1_2_VERSION);
     listening_->tls.use_certificate_chain(asio::buffer(config.certificate.certificate));
     listening_->tls.use_private_key(asio::buffer(config.certificate.key), asio::ssl::context::pem);
-    auto& context = EventLoop::current().context();
-    listening_->acceptor = {
-        context, *tcp::resolver(context).resolve(host_of(config.listen), port_of(config.listen)).begin()};
+    listening_->acceptor = listen_on_tcp(config.listen);
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::kFailed, "cannot serve HTTPS on {}: {}", config.listen, error.code().message());
   }
