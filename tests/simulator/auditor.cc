@@ -52,6 +52,17 @@ Windows when_it_was_so(const Application& volume, const Images& images) {
   return windows;
 }
 
+// A log that has not heard of a bypass looks protected. An order may take effect seconds after the last
+// fault.
+Task<> until_all_are_heard(Estate& estate, std::string group) {
+  const Timestamp after = estate.world.true_time() + 3s;
+  const auto is_heard = [&](const auto& entry) { return entry.second.clean_at > after; };
+  for (;; co_await sleep_for(300ms)) {
+    const auto status = co_await estate.attempt(estate.admin.call_leader(group, LogStatusRequest{}, 5s));
+    if (status && std::ranges::all_of(status->state.volumes, is_heard)) co_return;
+  }
+}
+
 }  // namespace
 
 Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Application*> volumes)
@@ -299,6 +310,9 @@ void Auditor::check_outages() const {
 
 Task<> Auditor::audit_cluster() {
   if (is_meddled_with()) co_await wait_until_meddling_is_found();
+  if (estate_.excuses.was_bypassed(group_.name))
+    co_await with_timeout(kLongestRecovery, "with no fault left, a bypass",
+                          until_all_are_heard(estate_, group_.name));
   for (const Instant deadline = now() + kLongestRecovery;; co_await sleep_for(300ms)) {
     const auto status =
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
