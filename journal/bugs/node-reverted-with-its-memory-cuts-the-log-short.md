@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [losses of every copy](#what-does-not-come-back).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [an open gap](#an-open-gap-takes-nothing-back).
 
 ## How it showed
 
@@ -238,4 +238,41 @@ A later one read their mend, and accepts that a give-up, a recovery and another 
 | The splitter has reported the loss, and its host dies before the new copy ends | Open, for the same reason. A journal has the writes, and no primary does any more |
 | The volume was retired | No fault. An operator has ended its history |
 
-None of them is called exact, so they are lost data and no wrong answer. That model wrote the second mend of the lost gap itself, and nobody else has read it.
+None of them is called exact, so they are lost data and no wrong answer. That model wrote the second mend of the lost gap itself, and [a third has read it](#a-reading-of-the-lost-gaps-mend).
+
+## A record names its volume's last change
+
+A hole in a volume's numbers might have been a write, so nothing behind it came back. Now **a record follows its volume's last change, whatever checks and vouches lay between.**
+The leader puts their count in each record, and the leader that puts it back passes over those that it lacks.
+
+| Option | Verdict |
+| --- | --- |
+| The count alone | The volume's chain of hashes would break, and a splitter that returned would be fenced as a clone. So the record has the hash too |
+| A record of the leader's after each run of checks | It would lie beside them, where the same damage takes it |
+| **Two fields in the record, set by the leader** | Built. Two bytes in a journal if the record follows a change, twelve in a frame, and one look-up. Not timed |
+
+A new leader counts from nothing, which is enough: every copy of its epoch has all that came before. `GoneBack.ADamagedVouchCostsNoneOfTheSilentCopysWrites` and `GoneBack.ARecordCountsTheRoutineOnesBeforeIt` test it.
+
+## An open gap takes nothing back
+
+This stays open: `KnownIssue.ASilentCopyGivesNothingBackIntoAnOpenGap`. The plan was to put the writes back at the gap's start. A log grows only at its end, so the nearest thing is to append them, and part the gap for one moment.
+That is right only if history at the end still equals history at the gap's start. By reasoning it does not, in either case of the row:
+
+| The gap's cause | What lies between its start and the log's end |
+| --- | --- |
+| The splitter has reported the loss | It attaches again at once, so part of a new copy, and newer writes. The old writes would go over those |
+| A later epoch has lost every copy | Whatever that epoch had shipped but not released, of which the recovered state knows nothing. Other volumes may be half copied too |
+
+Either would make `latest` a mix that no disk ever held, where it is now an older, whole moment. So it was not built. What would close it: first append the gap's first content for every range that was changed since,
+read from the store, or let history branch at the gap's start.
+
+## A reading of the lost gap's mend
+
+The rule holds as written. These were found by reading:
+
+| Finding | State |
+| --- | --- |
+| A lapse with a time in its offset and no payload escaped the limit on how far back a host can open a gap. No splitter sends one | Refused now: `GoneBack.ALapseCannotReachBackWithoutItsLimit` |
+| A failover that a live copy ends, beside a silent one, does not ask the nodes. If that copy has gone back past a gap that etcd had not noted, the gap's earlier moments are points until the silent copy or the splitter is heard | Not mended. Asking would make every failover wait for the slowest node |
+| A node repeats a known gap with a later position. If only ticks after it are lost, the recovery opens a new gap | Harmless: committed records are gone, and nothing shows that they were ticks |
+| After a power cut, each group asks every node | Not measured with many groups and nodes |

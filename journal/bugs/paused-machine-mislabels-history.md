@@ -95,3 +95,30 @@ The blackout and the bookmark are closed. Two cases are not accepted as limits, 
 
 - **Every copy is paused too.** The disks are those of a lawful power cut, but one warning is true of both histories. It could run from the last round that most nodes confirmed to the recovery. That refuses nothing, slows no write and breaks no promise. Leaving it out is a choice.
 - **A short pause.** It is narrower, and not gone: a pause that is shorter than the write's own time in flight still makes its label that much too early, which on a slow link is over 3 ms. The copy's own time of receipt would bound it.
+
+## A copy that outlives its leader asks the others
+
+The rule is now that **a lost leader's last labels are exact only if most nodes have borne out a copy's clock since.** Otherwise the times from the last such round to the next leader's start have a warning.
+
+| Who is left | What happens |
+| --- | --- |
+| The copies are most nodes | They have confirmed each label already |
+| A copy that has not restarted | It reads the other nodes now, unless it has since the last write. It knows then whether it was paused, and since when |
+| None | The leader's last round is taken to be as old as it can be: 2 s, with up to 12 nodes. A log with no write since has no warning |
+
+| Option that lost | Why |
+| --- | --- |
+| Warn after every lost leader | Each failover under load would cost its last second |
+| Trust the new copy's answer to the opening | It may have been paused too, and one of seven is no majority |
+| Warn at once, and lift it after the next round | A restore just after an ordinary failover would warn or wait, and a second failover would make that final |
+| Log every round | A record each second for every log, to narrow a warning by a second |
+
+A failover or move of a busy log costs one round of readings, which all logs of the lost leader share, and during which that node labels nothing. This was not timed.
+With four or more nodes, a power cut under writes now leaves a warning on its last 2 s and its outage.
+
+`Log.APauseOfAHostAndEveryCopyLeavesNoWrongTimeExact` replaces the known-issue test, and `Log.ACopyThatOutlivesItsLeaderConfirmsTheLastLabels` has the ordinary failover and move.
+
+Two cases are left, both by reading:
+
+- **A short pause**, as above. To the copy, a write that was labelled 10 ms early is one that took 10 ms longer. A warning from each label to its receipt would be true of both, so ordinary failovers under load would leave one.
+- **Copies that are also cut off** from the other nodes for over 2 s, and are then all lost. Their last good round is older than is assumed. Only a leader that logs how long it has gone without most nodes would tell.

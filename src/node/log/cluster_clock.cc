@@ -70,6 +70,7 @@ ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, 
       rpc_(rpc),
       store_(store),
       offset_(own_offset()),
+      borne_out_(time()),
       reading_{.life = runtime().random()} {
   tasks_.spawn(run());
   tasks_.spawn(watch());
@@ -156,7 +157,10 @@ Task<> ClusterClock::run() {
     backed_by_most_ |= round.size() > 1 && count_near(round, median, kRoughAgreement) * 2 > listed;
     const Duration patience = std::min(static_cast<int>(listed) * kWaitForEachNode, kLongestWait);
     if (round.size() > 1 && (backed_by_most_ || round.size() == listed || now() - started_ >= patience)) {
+      const Duration offset = offset_;
       co_await compare(round, listed);
+      if (count_near(round, offset_, kTimeTolerance + margin_) * 2 > listed)
+        borne_out_ = began + (offset_ - offset);
       if (version == reading_.version) {
         confirmed_ = began;
         has_parted_ &= dispute_ != 0s;
@@ -173,10 +177,28 @@ Task<> ClusterClock::run() {
     } else {
       co_await sleep_for(50ms);
     }
-    if (answered_ == alarms_)
-      co_await alarmed_.wait_for(
-          std::clamp(static_cast<int>(listed) * kPauseForEachNode, kLeastPause, kLongestPause));
+    if (answered_ == alarms_) co_await alarmed_.wait_for(between_rounds());
   }
+}
+
+Duration ClusterClock::between_rounds() const {
+  const auto listed = static_cast<int>(directory_.nodes().all().size());
+  return std::clamp(listed * kPauseForEachNode, kLeastPause, kLongestPause);
+}
+
+Duration ClusterClock::time_to_notice() const { return between_rounds() + (2 * kLongestUsefulReading); }
+
+// One round speaks for all the logs of a lost leader.
+Task<std::optional<Timestamp>> ClusterClock::unconfirmed_since(Timestamp label) {
+  label = std::min(label, time());  // A log may be ahead of the clock.
+  co_await wait_until_checked();
+  if (borne_out_ < label) {
+    raise_alarm();
+    co_await wait_until_checked();
+  }
+  if (last_pause_ && last_pause_->from < label && label - time_to_notice() < last_pause_->to)
+    co_return last_pause_->from;
+  co_return borne_out_ < label ? std::optional(borne_out_) : std::nullopt;
 }
 
 // Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
@@ -323,6 +345,7 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
       error_version_ = reading_.version;
       error_after_ = confirmed_;
     }
+    if (has_parted_ && move > 0s) last_pause_ = {borne_out_, time() + move};
     has_parted_ = false;
     confirmed_ = time() + move;
   }

@@ -53,6 +53,13 @@ class ClusterClock {
   // to this clock, and the store has not spoken on that.
   std::optional<Timestamp> unconfirmed_after(const GroupState& log) const;
 
+  // A node that reaches the others finds a pause of its own within this time.
+  Duration time_to_notice() const;
+
+  // For a log of which this process was a copy, and whose last write has that label. Nothing, if most nodes
+  // have shown since that this machine had not just been paused. Otherwise when they last bore its time out.
+  Task<std::optional<Timestamp>> unconfirmed_since(Timestamp label);
+
   // Notified after each round.
   Signal& compared() { return compared_; }
 
@@ -86,6 +93,7 @@ class ClusterClock {
   };
 
   Task<> run();
+  Duration between_rounds() const;
   void raise_alarm();
   Task<> watch();
   Task<Round> read_clocks(std::vector<NodeName> nodes);
@@ -123,7 +131,9 @@ class ClusterClock {
   std::map<std::string, Instant> false_alarms_;  // By host.
   std::map<NodeName, Duration> odd_copies_;      // The offsets of those whose answers have raised an alarm.
   std::optional<Witness> witness_;
-  Duration dispute_{};  // See own_error().
+  Duration dispute_{};   // See own_error().
+  Timestamp borne_out_;  // When the last round began in which most of all nodes agreed with this one.
+  std::optional<Outage> last_pause_;  // From the last such round before it, until the time was put right.
 
   // Since the last round that changed nothing:
   Timestamp confirmed_;      // When that began.

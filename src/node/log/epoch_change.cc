@@ -104,6 +104,29 @@ void doubt_labels(GroupState& state, const LogEnd& end, Timestamp recovered) {
   }
 }
 
+// Copies that are paused together confirm each other's labels, until their leader next reads the other nodes.
+// If it was lost first, a copy that still runs finds out instead. If none does, nobody can.
+Task<std::optional<Timestamp>> find_unconfirmed(LogContext& context, const LogEnd& end, size_t copies) {
+  if (copies * 2 > context.directory.nodes().all().size()) co_return std::nullopt;  // They are most nodes.
+  Timestamp written;
+  for (const auto& [id, volume] : end.tail.committed.volumes) written = std::max(written, volume.written_at);
+  for (const Record& record : end.tail.records) {
+    if (record.changes_content()) written = record.time;
+  }
+  if (written == Timestamp{}) co_return std::nullopt;
+  std::optional<Timestamp> since = end.tail.committed.time - context.clock.time_to_notice();
+  const UnconfirmedSinceRequest request{std::max(written, *since)};
+  try {
+    if (end.survivor == context.self) {
+      since = co_await with_timeout(2s, "reading the clocks", context.clock.unconfirmed_since(request.label));
+    } else if (end.survivor) {
+      since = co_await context.call(*end.survivor, request, 2s, Lane::kControl);
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then it is lost too.
+  }
+  co_return since < written ? since : std::nullopt;
+}
+
 struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
@@ -112,7 +135,7 @@ struct Recorded {
 };
 
 Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optional<LostTail>& loss,
-                        const ClusterClock& clock) {
+                        const ClusterClock& clock, std::optional<Timestamp> unconfirmed) {
   const Placement& placement = log.placement.value;
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
@@ -122,6 +145,7 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   const std::vector<Outage> unplaced = unplaced_times(state);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
   doubt_labels(state, end, time);
+  if (unconfirmed) leave_unconfirmed(state, *unconfirmed, time);
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
@@ -272,10 +296,12 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     log.heard = co_await ask_nodes_for_refusals(context, group.id, log.note.value.refusals.as_of);
     end.cut_short |= !log.heard.gaps.empty() && log.heard.as_of > end.tail.end().position;
   }
+  std::optional<Timestamp> unconfirmed;
+  if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies.size());
   times.note("seal");
 
   NewEpoch next;
-  const Record snapshot = opening_snapshot(end, log, change.loss, context.clock);
+  const Record snapshot = opening_snapshot(end, log, change.loss, context.clock, unconfirmed);
   LogSpan open{.epoch = epoch_after(last_epoch(old.value)),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};

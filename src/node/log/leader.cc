@@ -167,7 +167,15 @@ void Leader::sequence(Record record, Timestamp clock) {
   record.uncommitted = static_cast<uint32_t>(head_.position - committed_.position);
   if (record.kind == RecordKind::kWrite)
     record.texture = textures_[record.volume].measure(record, head_.volumes.at(record.volume).size);
-  if (record.kind == RecordKind::kRetire) textures_.erase(record.volume);
+  if (record.kind == RecordKind::kRetire) {
+    textures_.erase(record.volume);
+    routine_runs_.erase(record.volume);
+  }
+  if (record.write != WriteId{}) {
+    uint32_t& run = routine_runs_[record.volume];
+    record.routine_hash = run == 0 ? 0 : head_.volumes.at(record.volume).write_hash;
+    record.routine_before = std::exchange(run, record.is_routine() ? run + 1 : 0);
+  }
   record.hash = record.hash_after(head_.hash);
   head_.apply(record);
   since_snapshot_ += record.footprint();

@@ -118,6 +118,7 @@ class Leader : public GroupLog {
   std::optional<LostTail> loss_;
   std::vector<Record> stopped_tail_;
   std::map<VolumeId, TextureMeter> textures_;
+  std::map<VolumeId, uint32_t> routine_runs_;  // At least so many of each one's last records are routine.
   uint64_t since_snapshot_ = 0;
   Instant epoch_began_;
   RateMeter written_{10s};

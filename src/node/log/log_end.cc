@@ -131,6 +131,9 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     // The opening confirms this node's own clock, and with it the labels that it gave.
     if (!known.own) note_in_flight(end, end.tail.records);
     end.witnessed = last_witnessed(sealed, placement);
+    for (const auto& [node, answer] : answers) {
+      if (answer.live && end.survivor != context.self) end.survivor = node;
+    }
     if (!is_outdated) count_witnesses(end, sealed, released.position, known.note.value.last.position);
     if (leader == answers.end() || !leader->second.live) end.rests_on = known.note;
     co_return end;

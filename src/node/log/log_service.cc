@@ -157,6 +157,10 @@ class RunningLogService : public LogService {
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
+    server.handle<UnconfirmedSinceRequest>({Role::kNode},
+                                           [this](const Identity&, UnconfirmedSinceRequest request) {
+                                             return context_.clock.unconfirmed_since(request.label);
+                                           });
     server.handle<EchoRequest>(
         {Role::kNode}, [](Identity, EchoRequest request) -> Task<Bytes> { co_return request.content; });
     server.handle<EndLogRequest>({Role::kNode}, [this](const Identity&, EndLogRequest request) {

@@ -65,6 +65,13 @@ struct SealRequest {
   std::optional<GroupState> released;  // Set if it has no hashes.
 };
 
+// Sent to a copy that has outlived its epoch. See ClusterClock::unconfirmed_since().
+struct UnconfirmedSinceRequest {
+  static constexpr std::string_view kMethod = "clock.unconfirmed_since";
+  using Reply = std::optional<Timestamp>;
+  Timestamp label;
+};
+
 // Whether the node still takes appends in this epoch.
 struct IsOpenRequest {
   static constexpr std::string_view kMethod = "copy.is_open";

@@ -26,6 +26,18 @@ bool may_lack_writes(const VolumeState& volume) {
   return volume.doubt != Doubt::kNone || (volume.rechecked_since && volume.session != Session{});
 }
 
+// Nothing lies between the volume's last record and this one, but for checks and vouches.
+bool is_next_of(const VolumeState& volume, const Record& record) {
+  return record.write > volume.last_write && record.write - volume.last_write - 1 <= record.routine_before;
+}
+
+// Routine records up to `last` only take their places in the volume's chain.
+void pass_over(VolumeState& volume, WriteId last, uint64_t write_hash) {
+  volume.idle_records += last - volume.last_write;
+  volume.last_write = last;
+  volume.write_hash = write_hash;
+}
+
 // One copy's word on the end of one epoch.
 class Hearing {
  public:
@@ -103,12 +115,11 @@ class Hearing {
     const auto found = leader_.head().volumes.find(record.volume);
     if (found == leader_.head().volumes.end()) co_return;
     const VolumeState& volume = found->second;
-    const bool is_routine = record.kind == RecordKind::kChecked || record.kind == RecordKind::kVouch;
     // Write numbers can be compared only from a session on that both logs have.
     const bool is_noted = volume.session_began <= copy_.noted;
     if (is_noted || session_opened_by(record) == volume.session) comparable_.insert(record.volume);
     if (!is_noted || record.kind == RecordKind::kAttach) unclear_.insert(record.volume);
-    if (comparable_.contains(record.volume) && record.write > volume.last_write && !is_routine) {
+    if (comparable_.contains(record.volume) && record.write > volume.last_write && !record.is_routine()) {
       missing_.try_emplace(record.volume,
                            Missing{record.position, record.time, is_noted ? volume.session : Session{}});
     }
@@ -162,7 +173,7 @@ class Hearing {
     const auto is_next = [&] {
       const auto found = leader_.head().volumes.find(id);
       return found != leader_.head().volumes.end() && may_lack_writes(found->second) &&
-             found->second.session == missing.session && step.front().write == found->second.last_write + 1;
+             found->second.session == missing.session && is_next_of(found->second, step.front());
     };
     const auto make_way = [&]() -> Task<bool> {
       if (is_next() && !std::exchange(missing.has_begun, true)) {
@@ -180,17 +191,21 @@ class Hearing {
       missing.session = session_opened_by(attachment).value_or(Session{});
     }
     if (!co_await make_way()) co_return;
-    if (step.front().kind != RecordKind::kVouch) co_return co_await append_in_doubt(step);
-    // A vouch is no longer true, so it only takes its place in the chain.
-    co_await leader_.amend([&](GroupState& state) {
-      if (!is_next()) return false;
-      admission_.ask_to_resend(id);
-      VolumeState& volume = state.volumes.at(id);
-      volume.last_write = step.front().write;
-      volume.write_hash = write_hash_after(volume.write_hash, step.front());
-      ++volume.idle_records;
-      return true;
-    });
+    const Record& first = step.front();
+    const bool is_vouch = first.kind == RecordKind::kVouch;  // It is no longer true.
+    const auto follows_a_hole = [&] { return first.write != leader_.head().volumes.at(id).last_write + 1; };
+    if (is_vouch || follows_a_hole()) {
+      co_await leader_.amend([&](GroupState& state) {
+        if (!is_next()) return false;
+        admission_.ask_to_resend(id);
+        VolumeState& volume = state.volumes.at(id);
+        if (follows_a_hole()) pass_over(volume, first.write - 1, first.routine_hash);
+        if (is_vouch) pass_over(volume, first.write, write_hash_after(volume.write_hash, first));
+        return true;
+      });
+      if (!co_await make_way()) co_return;
+    }
+    if (!is_vouch && !follows_a_hole()) co_await append_in_doubt(step);
   }
 
   void attach_again(const Record& attachment) {

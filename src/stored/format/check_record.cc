@@ -24,6 +24,8 @@ void check_record(const VolumeState& volume, const Record& record) {
             "it is empty, or goes past the volume's end");
   }
   if (record.kind == RecordKind::kResize) require(record.length <= kMaxVolumeSize, "the size is too large");
+  if (record.kind == RecordKind::kLapse && record.offset != 0)
+    require(!record.payload.empty(), "it reaches back, and says nothing more");
   if (record.kind == RecordKind::kVouch) decode<Vouch>(record.payload);
   if (record.kind == RecordKind::kChecked) decode<Checked>(record.payload);
   if (record.kind == RecordKind::kLapse && !record.payload.empty()) decode<Lapse>(record.payload);

@@ -78,6 +78,11 @@ struct Record {
   Texture texture = Texture::kUnknown;
   uint64_t hash = 0;  // Of this record and of the hash before it, so of the whole log up to here.
 
+  // So many of its volume's records just before it are routine, and the last of them has this write hash
+  // (write_chain.h). So it can follow its volume's last change even if no copy has them any more.
+  uint32_t routine_before = 0;
+  uint64_t routine_hash = 0;
+
   LogMark mark() const { return {position, hash}; }
   uint64_t hash_after(uint64_t parent) const;
 
@@ -90,6 +95,7 @@ struct Record {
   bool changes_content() const {
     return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;
   }
+  bool is_routine() const { return kind == RecordKind::kChecked || kind == RecordKind::kVouch; }
   bool is_intact() const { return varve::checksum(payload) == checksum; }
 
   // About what it takes in a journal or a message.

@@ -579,27 +579,60 @@ TEST(Log, ATickAsALeaderWakesHasTheTrueTime) {
       8);
 }
 
-TEST(KnownIssue, PauseOfAHostAndEveryCopyMislabelsTheLastWritesOfALostLeader) {
-  expect_known_issue("is labelled", [](bool is_copy_paused) {
+// The host and the first `paused` of seven nodes, the copies first, stand still. Just after the next write,
+// the first `killed` of them are lost.
+void lose_copies_after_a_write(size_t paused, size_t killed, const std::function<Task<>(Spells&)>& check) {
+  simulate(
+      [&](LogCluster& cluster) -> Task<> {
+        Spells test(cluster);
+        co_await test.begin(7);
+        co_await sleep_for(cluster.world.between(0s, 1s));
+        std::vector<NodeName> nodes = (co_await cluster.status()).copies;
+        nodes.emplace_back("n3");
+        co_await parallel_for(paused, nodes.size(), [&](size_t part) {
+          sim::Process& process = cluster.machine(nodes[part]).process;
+          return part == 0 ? stand_still_with_host(process, 40ms) : stand_still(process, 40ms);
+        });
+        co_await test.write();
+        nodes.resize(killed);
+        for (const NodeName& node : nodes) cluster.kill(node);
+        co_await sleep_for(2s);
+        for (const NodeName& node : nodes) co_await cluster.start(node);
+        co_await test.pass();
+        co_await check(test);
+      },
+      8);
+}
+
+TEST(Log, APauseOfAHostAndEveryCopyLeavesNoWrongTimeExact) {
+  for (const auto& [paused, killed] : {std::pair<size_t, size_t>{2, 1}, {3, 1}, {2, 2}}) {
+    SCOPED_TRACE(fmt::format("{} paused, {} killed", paused, killed));
+    lose_copies_after_a_write(paused, killed, [](Spells& test) -> Task<> {
+      co_await test.expect_true_labels(true);
+      const GroupState state = (co_await test.cluster.status()).state;
+      for (const Timestamp time : {test.before, state.time - 20s})
+        EXPECT_EQ(find_outage(unconfirmed_times(state), time), nullptr);
+    });
+  }
+}
+
+TEST(Log, ACopyThatOutlivesItsLeaderConfirmsTheLastLabels) {
+  for (const bool is_moved : {false, true}) {
     simulate(
         [&](LogCluster& cluster) -> Task<> {
           Spells test(cluster);
           co_await test.begin(5);
           co_await sleep_for(cluster.world.between(0s, 1s));
-          const std::vector<NodeName> copies = (co_await cluster.status()).copies;
-          co_await parallel_for(is_copy_paused ? 2 : 1, 2, [&](size_t part) {
-            return part == 0 ? stand_still_with_host(cluster.machine(copies[0]).process, 40ms)
-                             : stand_still(cluster.machine(copies[1]).process, 40ms);
-          });
           co_await test.write();
-          for (const NodeName& node : copies) cluster.kill(node);
-          co_await sleep_for(2s);
-          for (const NodeName& node : copies) co_await cluster.start(node);
+          const NodeName leader = (co_await cluster.status()).leader;
+          const MoveLogRequest move{.copies = {"n4", "n5"}};
+          if (is_moved) co_await cluster.admin.call_leader("g", move, 5s);
+          if (!is_moved) cluster.kill(leader);
           co_await test.pass();
-          co_await test.expect_true_labels(true);
+          EXPECT_TRUE(unconfirmed_times((co_await cluster.status()).state).empty());
         },
         8);
-  });
+  }
 }
 
 TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {

@@ -72,11 +72,16 @@ struct GoneBack {
   // Numbers the unseen records afresh, as those of the volume `id`. Returns the state that they led to.
   GroupState chain_unseen(VolumeId id) {
     GroupState lost = shared;
+    uint32_t routine = 0;
     for (Record& record : unseen) {
       record.position = lost.position + 1;
       record.time = lost.time + 1us;
       if (record.kind != RecordKind::kTick) record.volume = id;
-      if (record.kind < RecordKind::kTick) record.write = lost.volumes.at(id).last_write + 1;
+      if (record.kind < RecordKind::kTick) {
+        record.write = lost.volumes.at(id).last_write + 1;
+        record.routine_hash = routine == 0 ? 0 : lost.volumes.at(id).write_hash;
+        record.routine_before = std::exchange(routine, record.is_routine() ? routine + 1 : 0);
+      }
       record.hash = record.hash_after(lost.hash);
       lost.apply(record);
     }
@@ -724,23 +729,76 @@ TEST(GoneBack, AWriteThatNoCopyHasAnyMoreEndsWhatComesBack) {
   });
 }
 
-TEST(KnownIssue, ADamagedVouchCostsTheSilentCopysLaterWrites) {
-  expect_known_issue("its writes are not back", [](bool is_damaged) {
+// Of two vouches in a row, the first, the second or both are damaged.
+TEST(GoneBack, ADamagedVouchCostsNoneOfTheSilentCopysWrites) {
+  for (const size_t place : {size_t{0}, kUnseen / 2}) {
+    for (const auto& damaged : std::vector<std::vector<size_t>>{{0}, {1}, {0, 1}}) {
+      simulate([&](LogCluster& cluster) -> Task<> {
+        GoneBack test(cluster);
+        co_await test.prepare(false);
+        const VolumeId id = test.unseen.front().volume;
+        for (const int i : {0, 1}) {
+          test.unseen.at(place + i) =
+              make_record(RecordKind::kVouch, encode(Vouch{test.shared.time - ((i + 1) * 77777777ns)}));
+        }
+        const GroupState lost = test.chain_unseen(id);
+        co_await test.leave_unseen_on(test.other);
+        for (const size_t i : damaged) co_await test.damage(test.other, test.unseen.at(place + i));
+        cluster.heal();
+        co_await sleep_for(5s);
+        co_await cluster.start(test.other);
+        co_await expect_back_with_a_warning(test);
+        EXPECT_EQ((co_await cluster.status()).state.volumes.at(id).write_hash, lost.volumes.at(id).write_hash)
+            << "its splitter would pass for a clone";
+      });
+    }
+  }
+}
+
+TEST(GoneBack, ARecordCountsTheRoutineOnesBeforeIt) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (const uint32_t vouches : {0, 2, 0, 1}) {
+      for (uint32_t i = 0; i < vouches; ++i) {
+        const Record vouch = make_record(RecordKind::kVouch, encode(Vouch{}));
+        co_await host.attachment->wait_until_saved(host.attachment->append(vouch));
+      }
+      const uint64_t hash = host.attachment->progress().write_hash;
+      co_await host.write();
+      std::vector<Record> log = co_await cluster.read_all();
+      std::erase_if(log, std::not_fn(&Record::changes_content));
+      EXPECT_EQ(log.back().routine_before, vouches);
+      EXPECT_EQ(log.back().routine_hash, vouches == 0 ? 0 : hash);
+    }
+  });
+}
+
+// The leader puts the limit into the payload.
+TEST(GoneBack, ALapseCannotReachBackWithoutItsLimit) {
+  Record lapse = make_record(RecordKind::kLapse);
+  EXPECT_NO_THROW(check_record({}, lapse));
+  lapse.offset = 1;
+  EXPECT_THROW(check_record({}, lapse), Error);
+}
+
+TEST(KnownIssue, ASilentCopyGivesNothingBackIntoAnOpenGap) {
+  expect_known_issue("a saved write is lost", [](bool is_reported) {
     simulate([&](LogCluster& cluster) -> Task<> {
       GoneBack test(cluster);
-      co_await test.prepare(false);
-      Record& vouch = test.unseen.at(kUnseen / 2);
-      vouch = make_record(RecordKind::kVouch, encode(Vouch{test.shared.time - 77777777ns}));
-      test.chain_unseen(test.unseen.front().volume);
-      co_await test.leave_unseen_on(test.other);
-      if (is_damaged) co_await test.damage(test.other, vouch);
+      co_await test.happen(false, false);
       cluster.heal();
       co_await sleep_for(5s);
+      const auto& [id, volume] = *test.shared.volumes.begin();
+      const WritesFrame ahead{test.stream.group, id, volume.session, volume.session_began,
+                              test.unseen.back().write};
+      const NodeName leader = (co_await cluster.status()).leader;
+      if (is_reported)
+        co_await failure_of(exchange_frame(test.host.client.paths(), leader + ":1", ahead, {}, 1s));
       co_await cluster.start(test.other);
       co_await sleep_for(20s);
-      EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.last_write,
-                test.unseen.back().write)
-          << "its writes are not back";
+      co_await test.expect_unseen_in_log(&Record::write);
     });
   });
 }
