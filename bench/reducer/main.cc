@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
+#include <deque>
 #include <ranges>
 
 #include "base/io/local_disk.h"
@@ -27,6 +28,7 @@ struct Options {
   size_t disk_cache = 0;
   size_t batch = 64;
   size_t in_flight = 1;
+  size_t uploading = 0;
   size_t write_size = 32 * kMiB;
   std::filesystem::path scratch;
   bool has_index = false;
@@ -76,6 +78,7 @@ class Run {
     co_await parallel_for(batches.size(), options_.in_flight, [&](size_t i) -> Task<> {
       recipes[i] = co_await ship_batch(std::move(batches[i]));
     });
+    announce_all_but(0);
     std::vector<Piece> pieces;
     for (const Recipe& recipe : std::views::join(recipes))
       pieces.insert(pieces.end(), recipe.begin(), recipe.end());
@@ -129,8 +132,13 @@ class Run {
       co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
       store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
     }
-    reducer_.value().announce(reduced.announcement);
+    uploading_.push_back(std::move(reduced.announcement));
+    announce_all_but(options_.uploading);
     co_return std::move(reduced.recipes);
+  }
+
+  void announce_all_but(size_t batches) {
+    for (; uploading_.size() > batches; uploading_.pop_front()) reducer_.value().announce(uploading_.front());
   }
 
   const Options& options_;
@@ -139,6 +147,7 @@ class Run {
   uint64_t writer_ = runtime().random();
   uint32_t serial_ = 0;
   double store_cpu_ = 0;
+  std::deque<Announcement> uploading_;
   std::optional<Reducer> reducer_;
 };
 
@@ -216,6 +225,7 @@ int main(int argc, char** argv) try {
   app.add_option("--cache", options.cache, "MiB");
   app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
   app.add_option("--in-flight", options.in_flight, "Batches at once")->check(CLI::PositiveNumber);
+  app.add_option("--uploading", options.uploading, "Batches that wait for the uplink");
   app.add_option("--share", options.share, "Of the writes, from the first")->check(CLI::Range(0.0, 1.0));
   app.add_option("--parts", options.parts, "Cuts streams in time, into groups")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);

@@ -22,8 +22,8 @@ constexpr size_t kMeanSlice = kUsualSlice * 3 / 2;
 
 constexpr Duration kPatience = 2s;
 
-// While so many bytes of slices wait for their uploads, no more are cut.
-constexpr size_t kMaxUnstored = 256 * kMiB;
+// While so many bytes of slices wait in memory, no more are cut. A full uplink keeps about 4 s of them there.
+constexpr size_t kMaxUnwritten = 512 * kMiB;
 
 // One write of a database's log holds many pages, known and unknown.
 constexpr size_t kMissingUnit = 2 * kBytesPerMark;
@@ -68,24 +68,33 @@ void for_each_page_without(const auto& clues, const Block& block, const auto& vi
 
 Task<bool> DiskCache::takes_built_within(Duration patience) {
   if (file_.is_behind() && patience > Duration{}) co_await race(file_.catch_up(), sleep_for(patience));
-  co_return takes_more() && unstored_bytes_ < kMaxUnstored;
+  co_return takes_more() && file_.unwritten_bytes() < kMaxUnwritten;
 }
 
-void DiskCache::keep(std::vector<Parcel> parcels) {
+// Compression pays only while more room would save bytes.
+SlicePacking DiskCache::packing() const {
+  const bool is_short =
+      file_.is_ready() && (file_.zones().is_short() || file_.unwritten_bytes() > kMaxUnwritten * 3 / 4);
+  return is_short ? SlicePacking::kCompressed : SlicePacking::kPlain;
+}
+
+Task<std::vector<uint64_t>> DiskCache::place(std::vector<Parcel> parcels) {
   for (const Parcel& parcel : parcels) kept_.add(parcel.stored.size());
-  file_.keep(std::move(parcels));
+  return file_.place(std::move(parcels));
 }
 
-void DiskCache::keep_once_stored(PackId pack, std::vector<Parcel> parcels) {
-  for (const Parcel& parcel : parcels) unstored_bytes_ += parcel.stored.size();
-  std::ranges::move(parcels, std::back_inserter(unstored_[pack]));
+Task<> DiskCache::keep_fetched(std::vector<Parcel> parcels) {
+  file_.write(co_await place(std::move(parcels)));
 }
 
-std::vector<Parcel> DiskCache::take_unstored(PackId pack) {
+Task<> DiskCache::keep_once_stored(PackId pack, std::vector<Parcel> parcels) {
+  const std::vector<uint64_t> positions = co_await place(std::move(parcels));
+  std::ranges::copy(positions, std::back_inserter(unstored_[pack]));
+}
+
+std::vector<uint64_t> DiskCache::take_unstored(PackId pack) {
   auto entry = unstored_.extract(pack);
-  if (!entry) return {};
-  for (const Parcel& parcel : entry.mapped()) unstored_bytes_ -= parcel.stored.size();
-  return std::move(entry.mapped());
+  return entry ? std::move(entry.mapped()) : std::vector<uint64_t>();
 }
 
 // An upload is skipped if its name may have other content, and that name is condemned first.
@@ -93,14 +102,12 @@ void DiskCache::stored(const Announcement& batch) {
   const auto usable = [&](PackId pack) { return is_usable(pack); };
   const auto own = std::views::keys(batch.packs);
   const bool is_as_built = std::ranges::all_of(own, usable) && std::ranges::all_of(batch.leans_on, usable);
-  for (const PackId pack : own) {
-    std::vector<Parcel> parcels = take_unstored(pack);
-    if (is_as_built) keep(std::move(parcels));
-  }
+  for (const PackId pack : own)
+    is_as_built ? file_.write(take_unstored(pack)) : file_.drop(take_unstored(pack));
 }
 
 void DiskCache::forget(PackId pack) {
-  take_unstored(pack);
+  file_.drop(take_unstored(pack));
   forgotten_.add(pack);
 }
 
@@ -170,8 +177,9 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
   });
 }
 
-// Tells the file what has come back, and drops the clues to slices that have left.
-Task<> DiskCache::note_uses(std::vector<std::vector<Clue>>& by_share, const CacheView& memory) {
+// Counts what has come back of each zone, and drops the clues to slices that have left.
+Task<std::map<uint64_t, Zones::Use>> DiskCache::count_uses(std::vector<std::vector<Clue>>& by_share,
+                                                           const CacheView& memory) {
   std::map<uint64_t, Zones::Use> uses;
   co_await offload(Pool::kCompute, [&] {
     std::unordered_set<uint64_t> keys;
@@ -188,7 +196,7 @@ Task<> DiskCache::note_uses(std::vector<std::vector<Clue>>& by_share, const Cach
       std::erase_if(clues, [](const Clue& clue) { return !clue.is_held; });
     }
   });
-  for (const auto& [zone, use] : uses) file_.used(zone, use);
+  co_return uses;
 }
 
 // Slices that lie close together share a read.
@@ -271,6 +279,7 @@ Task<std::vector<MarkedSlice>> DiskCache::with_marks(std::span<const Placed<OldF
 // No zone stays for ever, and a page that is in use would leave with its idle neighbours. Rows that come
 // back in a fold get new slices anyway.
 bool DiskCache::needs_renewal(const Clue& clue) const {
+  if (file_.is_in_memory(clue.slice.begin)) return false;  // Its pack may not be stored.
   const Zones& zones = file_.zones();
   const uint64_t age = (file_.extent().end - clue.slice.begin) / kZoneSize;
   const bool is_alone = zones.is_mostly_unused(clue.slice.begin / kZoneSize) ||
@@ -280,8 +289,9 @@ bool DiskCache::needs_renewal(const Clue& clue) const {
 
 Task<> DiskCache::keep_again(std::span<const MarkedSlice> slices, SliceOrigin origin) {
   if (slices.empty() || !takes_more()) co_return;
-  file_.keep(
-      co_await offload(Pool::kCompute, [&, how = packing()] { return wrap_again(slices, origin, how); }));
+  std::vector<Parcel> parcels =
+      co_await offload(Pool::kCompute, [&, how = packing()] { return wrap_again(slices, origin, how); });
+  file_.write(co_await file_.place(std::move(parcels)));
 }
 
 Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheView& memory, size_t budget,
@@ -296,7 +306,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
     });
   }
   resembled_.add(by_anchors * kBytesPerMark);
-  co_await note_uses(by_share, memory);
+  const auto uses = co_await count_uses(by_share, memory);
   std::vector<Span> slices;
   const std::vector<Clue> chosen = co_await choose(std::move(by_share), memory, budget);
   co_await offload(Pool::kCompute, [&] {
@@ -341,6 +351,8 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
     });
     co_await keep_again(co_await with_marks(renewed), SliceOrigin::kOwn);
   }
+  // Only now, since a zone that has come back is often the next to leave.
+  for (const auto& [zone, use] : uses) file_.used(zone, use);
   co_await drop_unusable(found);
   co_return found;
 }
@@ -400,6 +412,7 @@ Task<std::vector<LentSlice>> DiskCache::lend(std::vector<uint64_t> keys, size_t 
       }
     });
   }
+  std::erase_if(chosen, [&](const Span& slice) { return file_.is_in_memory(slice.begin); });
   const std::vector<Span> slices(chosen.begin(), chosen.end());
   const std::vector<Spans> reads = plan_reads(slices);
   std::vector<std::vector<Placed<StoredSlice>>> by_job(jobs_for(reads.size()));

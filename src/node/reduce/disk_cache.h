@@ -33,11 +33,11 @@ class DiskCache {
   bool takes_more() const { return file_.is_ready() && !file_.is_behind(); }
 
   // For slices of frames that were read from the store.
-  void keep_fetched(std::vector<Parcel> parcels) { keep(std::move(parcels)); }
+  Task<> keep_fetched(std::vector<Parcel> parcels);
 
-  // Slices of a pack that was built here wait in memory, and serve nobody, until their batch is stored.
+  // Slices of a pack that was built here wait in memory, and serve only this node, until it is stored.
   Task<bool> takes_built_within(Duration patience);
-  void keep_once_stored(PackId pack, std::vector<Parcel> parcels);
+  Task<> keep_once_stored(PackId pack, std::vector<Parcel> parcels);
   void stored(const Announcement& batch);
 
   // The pack must not be leaned on.
@@ -48,10 +48,8 @@ class DiskCache {
   // What it can take before it drops anything.
   uint64_t room() const { return file_.is_ready() ? file_.zones().free_slots() * kZoneSize : 0; }
 
-  // For new slices. Compression pays only while more room would save bytes.
-  SlicePacking packing() const {
-    return file_.is_ready() && file_.zones().is_short() ? SlicePacking::kCompressed : SlicePacking::kPlain;
-  }
+  // For new slices.
+  SlicePacking packing() const;
 
   // Waits briefly for what the last run left.
   Task<> warm_up();
@@ -103,14 +101,15 @@ class DiskCache {
   using Take = std::function<void(size_t job, Span place, const StoredSlice& slice)>;
   using Visit = std::function<void(size_t share, const Block& block, std::vector<Clue> clues)>;
 
-  void keep(std::vector<Parcel> parcels);
-  std::vector<Parcel> take_unstored(PackId pack);
+  Task<std::vector<uint64_t>> place(std::vector<Parcel> parcels);
+  std::vector<uint64_t> take_unstored(PackId pack);
   bool is_usable(PackId pack) const { return !forgotten_.contains(pack) && !is_condemned_(pack); }
   bool is_lendable(const StoredSlice& slice) const;
   std::vector<Clue> look_up(const Block& block) const;
   void look_up_pages(const Block& block, std::vector<Clue>& clues);
   Task<> for_each_block(const Batch& batch, Visit visit);
-  Task<> note_uses(std::vector<std::vector<Clue>>& by_share, const CacheView& memory);
+  static Task<std::map<uint64_t, Zones::Use>> count_uses(std::vector<std::vector<Clue>>& by_share,
+                                                         const CacheView& memory);
   static Task<std::set<PackId>> packs_of(std::span<const OldFrame> slices);
   static Task<std::vector<Clue>> choose(std::vector<std::vector<Clue>> by_share, const CacheView& memory,
                                         size_t budget);
@@ -124,8 +123,7 @@ class DiskCache {
 
   SliceFile file_;
   std::function<bool(PackId)> is_condemned_;
-  std::map<PackId, std::vector<Parcel>> unstored_;
-  size_t unstored_bytes_ = 0;
+  std::map<PackId, std::vector<uint64_t>> unstored_;  // The positions of its parcels.
   ObjectSet forgotten_;
   Admission guesses_;  // Of reading slices for their addresses alone.
   RateMeter kept_{10min};

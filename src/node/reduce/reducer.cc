@@ -238,11 +238,24 @@ class Reducer::Pipeline {
     const CacheView view = co_await offload(Pool::kBrief, [&] { return CacheView(cache_); });
     std::vector<OldFrame> slices;
     if (uses_disk()) slices = co_await disk_->recall(batch, view, options_.cache_size / 2, std::move(lent));
+    co_await drop_too_new(slices);
     co_await adopt(view, std::move(borrowed), std::move(slices), dial_.refines(call.is_much_unfolded));
     Lanes lanes = co_await begin_lanes(batch, view);
     call.has_lanes = true;
     turn_changed_.notify();
     co_return lanes;
+  }
+
+  // Every lane sees an adopted slice, and none may lean on a later lane's pack. Such frames are still in
+  // memory.
+  Task<> drop_too_new(std::vector<OldFrame>& slices) {
+    new_packs_.erase(new_packs_.begin(), new_packs_.lower_bound(calls_.front()->number));
+    if (slices.empty() || new_packs_.empty()) co_return;
+    std::set<PackId> packs;
+    for (const auto& [call, pack] : new_packs_) packs.insert(pack);
+    co_await offload(Pool::kBrief, [&] {
+      std::erase_if(slices, [&](const OldFrame& slice) { return slice.frame->names_any(packs); });
+    });
   }
 
   Task<> adopt(const CacheView& view, std::vector<OldFrame> borrowed, std::vector<OldFrame> slices,
@@ -263,7 +276,7 @@ class Reducer::Pipeline {
         jobs.back().push_back(std::move(slice));
       }
     });
-    if (disk_) disk_->keep_fetched(std::move(parcels));
+    if (disk_) co_await disk_->keep_fetched(std::move(parcels));
     co_await spread(jobs.size(), [&](size_t i) { view.learn_rows(std::exchange(jobs[i], {})); });
   }
 
@@ -296,6 +309,7 @@ class Reducer::Pipeline {
     co_await spread(lane.early_shares(), [&](size_t share) { lane.match_early(share, plan.refines); });
     while (!lane.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
+      new_packs_.emplace(call.number, pack);
       work.packs.push_back(co_await offload(Pool::kCompute, [&] { return lane.build_pack(pack, plan); }));
     }
     work.traits.reset();
@@ -311,7 +325,11 @@ class Reducer::Pipeline {
     std::vector<std::vector<Parcel>> parcels(frames.size());
     const SlicePacking packing = disk_->packing();
     co_await spread(frames.size(), [&](size_t i) { parcels[i] = frames[i].cutter->finish(packing); });
-    for (std::vector<Parcel>& some : parcels) disk_->keep_once_stored(pack, std::move(some));
+    std::vector<Parcel> all;
+    for (std::vector<Parcel>& some : parcels) std::ranges::move(some, std::back_inserter(all));
+    // A zone is kept or dropped whole, so it should have one kind.
+    std::ranges::stable_sort(all, {}, &Parcel::kind);
+    co_await disk_->keep_once_stored(pack, std::move(all));
   }
 
   Task<> seal(std::vector<BuiltFrame>& frames, NewPack& pack) {
@@ -361,6 +379,7 @@ class Reducer::Pipeline {
   size_t frame_size_ = kLargestFrame;
   std::set<PackId> to_forget_;  // The cache drops them before the next view is taken.
   std::vector<Unbuilt> unbuilt_;
+  std::multimap<uint64_t, PackId> new_packs_;  // By call, from the oldest that is not yet matched.
   uint64_t last_call_ = 0;
   uint64_t last_looked_up_ = 0;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.

@@ -52,8 +52,27 @@ Task<Layout> load_layout(Disk& disk, uint64_t size) {
   co_return layout;
 }
 
-uint32_t count_anchors(const ZoneNotes& notes) {
-  return std::ranges::count(notes.marks, false, &SliceMark::is_page);
+uint32_t count_anchors(std::span<const SliceMark> marks) {
+  return std::ranges::count(marks, false, &SliceMark::is_page);
+}
+
+// What one zone has of a parcel.
+struct ZonePart {
+  uint64_t zone = 0;
+  Range range;                       // In the parcel.
+  std::span<const SliceMark> marks;  // Of the slices that begin there.
+};
+
+std::vector<ZonePart> parts_of(const Parcel& parcel, uint64_t position) {
+  std::vector<ZonePart> parts;
+  auto mark = parcel.marks.begin();
+  for (uint64_t at = 0; at < parcel.stored.size(); at = parts.back().range.end()) {
+    const Range range{at, std::min(parcel.stored.size() - at, kZoneSize - ((position + at) % kZoneSize))};
+    const auto first = mark;
+    while (mark != parcel.marks.end() && mark->offset < range.end()) ++mark;
+    parts.push_back({(position + at) / kZoneSize, range, {first, mark}});
+  }
+  return parts;
 }
 
 }  // namespace
@@ -72,9 +91,61 @@ Task<> SliceFile::catch_up() {
   while (is_behind()) co_await wrote_.wait();
 }
 
-void SliceFile::keep(std::vector<Parcel> parcels) {
-  std::ranges::move(parcels, std::back_inserter(waiting_));
+void SliceFile::take_place(const Parcel& parcel) {
+  for (const ZonePart& part : parts_of(parcel, end_)) {
+    if (end_ % kZoneSize == 0) zones_->add(part.zone);
+    end_ += part.range.length;
+    OpenZone& zone = open_zones_.try_emplace(part.zone, OpenZone{{part.zone}}).first->second;
+    ++zone.unwritten_parts;
+    zone.anchors += count_anchors(part.marks);
+    zone.filled_by[parcel.kind] += part.range.length;
+    if (zone.filled_by[parcel.kind] > zone.filled_by[zone.written.kind]) zone.written.kind = parcel.kind;
+    zones_->describe(part.zone, zone.written.kind, zone.anchors);
+    note_frames(parcel.frames, part.zone);
+  }
+}
+
+Task<std::vector<uint64_t>> SliceFile::place(std::vector<Parcel> parcels) {
+  std::vector<uint64_t> positions;
+  if (parcels.empty()) co_return positions;
+  const auto turn = co_await using_marks_.acquire();
+  std::vector<const Parcel*> placed;
+  for (Parcel& parcel : parcels) {
+    positions.push_back(end_);
+    take_place(parcel);
+    unwritten_bytes_ += parcel.stored.size();
+    placed.push_back(&(unwritten_[positions.back()] = std::move(parcel)));
+  }
+  const Defer unless_returned([&] { drop(positions); });
+  std::map<uint64_t, Zones::Use> losses;
+  co_await offload(Pool::kBrief, [&] {
+    for (size_t i = 0; i < placed.size(); ++i) put_marks(placed[i]->marks, positions[i], losses);
+  });
+  for (const auto& [zone, use] : losses) zones_->used(zone, use);
+  co_return std::exchange(positions, {});
+}
+
+void SliceFile::write(std::span<const uint64_t> positions) {
+  waiting_.insert(waiting_.end(), positions.begin(), positions.end());
   has_work_.notify();
+}
+
+void SliceFile::drop(std::span<const uint64_t> positions) {
+  for (const uint64_t position : positions) release(position);
+}
+
+void SliceFile::release(uint64_t position) {
+  const auto entry = unwritten_.extract(position);
+  unwritten_bytes_ -= entry.mapped().stored.size();
+  for (const ZonePart& part : parts_of(entry.mapped(), position)) --open_zones_.at(part.zone).unwritten_parts;
+}
+
+// The rest of the parcel that lies there, if it is in memory.
+Bytes SliceFile::unwritten_from(uint64_t position) const {
+  const auto next = unwritten_.upper_bound(position);
+  if (next == unwritten_.begin()) return {};
+  const auto& [begin, parcel] = *std::prev(next);
+  return position - begin < parcel.stored.size() ? parcel.stored.slice(position - begin) : Bytes();
 }
 
 bool SliceFile::holds(FrameId id) const {
@@ -110,16 +181,23 @@ SliceFile::Span SliceFile::held_from(uint64_t position, size_t most) const {
       at += kZoneSize - at % kZoneSize;
     return std::min(at, limit);
   };
-  const uint64_t begin = skip(std::max(position, extent().begin), end_, false);
-  return {begin, skip(begin, std::min(begin + most, end_), true)};
+  const uint64_t end = unwritten_.empty() ? end_ : unwritten_.begin()->first;
+  const uint64_t begin = skip(std::max(position, extent().begin), end, false);
+  return {begin, skip(begin, std::min(begin + most, end), true)};
 }
 
 Task<Bytes> SliceFile::read(Span span) {
   Chain parts;
   for (uint64_t at = span.begin; at < span.end; at += parts.back().size()) {
+    if (const Bytes rest = unwritten_from(at); !rest.empty()) {
+      parts.push_back(rest.slice(0, std::min(rest.size(), span.end - at)));
+      continue;
+    }
     const auto slot = zones_->slot_of(at / kZoneSize);
     if (!slot) break;
-    const size_t size = std::min(span.end - at, kZoneSize - at % kZoneSize);
+    const auto next = unwritten_.upper_bound(at);
+    const uint64_t end = next == unwritten_.end() ? span.end : std::min(span.end, next->first);
+    const size_t size = std::min(end - at, kZoneSize - at % kZoneSize);
     parts.push_back(co_await file_->read({*slot * kZoneSize + at % kZoneSize, size}));
     if (parts.back().size() < size) break;
   }
@@ -153,9 +231,10 @@ Task<> SliceFile::open() {
   co_await for_each_saved([&](uint32_t slot, const ZoneNotes& notes) {
     end_ = std::max(end_, (notes.number + 1) * kZoneSize);
     zones_->restore(notes.number, slot);
-    zones_->describe(notes.number, notes.kind, count_anchors(notes));
+    zones_->describe(notes.number, notes.kind, count_anchors(notes.marks));
     note_frames(notes.frames, notes.number);
-    put_marks(notes.marks, notes.number * kZoneSize);
+    std::map<uint64_t, Zones::Use> losses;
+    put_marks(notes.marks, notes.number * kZoneSize, losses);
   });
   zones_->restored();
   if (end_ > 0) co_await file_->reopen();
@@ -166,64 +245,58 @@ Task<> SliceFile::open() {
 Task<> SliceFile::write_waiting() {
   for (co_await open();;) {
     while (waiting_.empty()) co_await has_work_.wait();
-    if (is_ready()) co_await write(waiting_.front());
+    const uint64_t position = waiting_.front();
+    const uint64_t last = position + unwritten_.at(position).stored.size() - 1;
+    co_await write_parcel(position);
+    release(position);
+    co_await save_notes(position / kZoneSize, last / kZoneSize);
     waiting_.pop_front();
     wrote_.notify();
-    if (waiting_.empty()) co_await save_notes();
+    if (waiting_.empty()) co_await save_notes(0, end_ / kZoneSize);
   }
 }
 
-Task<> SliceFile::save_notes() {
-  if (const auto slot = zones_->slot_of(notes_.number); slot && !filled_by_.empty())
-    co_await notes_file_->write(*slot * ZoneNotes::kPage, notes_.to_page(seed_));
+// While parcels wait, only the notes of zones that are complete.
+Task<> SliceFile::save_notes(uint64_t first_zone, uint64_t last_zone) {
+  for (auto next = open_zones_.lower_bound(first_zone);
+       next != open_zones_.end() && next->first <= last_zone;) {
+    auto& [number, zone] = *next;
+    const bool is_complete = zone.unwritten_parts == 0 && number < end_ / kZoneSize;
+    const auto slot = zones_->slot_of(number);
+    if (slot && (is_complete || waiting_.empty()) && !std::exchange(zone.is_saved, true))
+      co_await notes_file_->write(*slot * ZoneNotes::kPage, zone.written.to_page(seed_));
+    next = is_complete ? open_zones_.erase(next) : std::next(next);
+  }
 }
 
 // `part` lies within one zone.
-Task<bool> SliceFile::append(Bytes part) {
-  const uint64_t number = end_ / kZoneSize;
-  for (std::optional<uint32_t> slot; !slot;) {
-    slot = zones_->slot_of(number);
-    if (!slot) {
-      const auto turn = co_await using_marks_.acquire();
-      slot = zones_->add(number);
-    }
-    if (!co_await file_->write(*slot * kZoneSize + end_ % kZoneSize, part)) co_return false;
+Task<bool> SliceFile::write_part(uint64_t position, Bytes part) {
+  const auto slot = zones_->slot_of(position / kZoneSize);
+  if (!slot || !is_ready()) co_return false;
+  if (!co_await file_->write((*slot * kZoneSize) + (position % kZoneSize), std::move(part))) {
+    resting_until_ = now() + kRestAfterFailure;
+    co_return false;
+  }
+  // A disk that has filled up may have had no room for this slot.
+  if (const size_t slots = file_->capacity() / kZoneSize; slots < zones_->slots()) {
     const auto turn = co_await using_marks_.acquire();
-    // A disk that has filled up may have had no room for this slot.
-    if (const size_t slots = file_->capacity() / kZoneSize; slots < zones_->slots())
-      zones_->shrink_to(std::max<size_t>(slots, 1));
-    slot = zones_->slot_of(number);
-    if (slot) end_ += part.size();
+    zones_->shrink_to(std::max<size_t>(slots, 1));
   }
   co_return true;
 }
 
-Task<> SliceFile::write(const Parcel& parcel) {
-  const uint64_t begin = end_;
-  auto mark = parcel.marks.begin();
-  while (end_ < begin + parcel.stored.size()) {
-    const uint64_t number = end_ / kZoneSize;
-    if (number != notes_.number) {
-      co_await save_notes();
-      notes_ = {number};
-      filled_by_.clear();
-    }
-    const size_t size = std::min(begin + parcel.stored.size(), (number + 1) * kZoneSize) - end_;
-    if (!co_await append(parcel.stored.slice(end_ - begin, size))) {
-      resting_until_ = now() + kRestAfterFailure;
-      co_return;
-    }
-    for (; mark != parcel.marks.end() && begin + mark->offset < end_; ++mark)
-      notes_.marks.emplace_back(*mark).offset = (begin + mark->offset) % kZoneSize;
-    notes_.frames.insert(parcel.frames.begin(), parcel.frames.end());
-    filled_by_[parcel.kind] += size;
-    if (filled_by_[parcel.kind] > filled_by_[notes_.kind]) notes_.kind = parcel.kind;
-    zones_->describe(number, notes_.kind, count_anchors(notes_));
+Task<> SliceFile::write_parcel(uint64_t position) {
+  const Parcel& parcel = unwritten_.at(position);
+  for (const ZonePart& part : parts_of(parcel, position)) {
+    if (!co_await write_part(position + part.range.offset,
+                             parcel.stored.slice(part.range.offset, part.range.length)))
+      continue;
+    OpenZone& zone = open_zones_.at(part.zone);
+    for (const SliceMark& mark : part.marks)
+      zone.written.marks.emplace_back(mark).offset = (position + mark.offset) % kZoneSize;
+    zone.written.frames.insert(parcel.frames.begin(), parcel.frames.end());
+    zone.is_saved = false;
   }
-  note_frames(parcel.frames, notes_.number);
-  const auto turn = co_await using_marks_.acquire();
-  const auto losses = co_await offload(Pool::kCompute, [&] { return put_marks(parcel.marks, begin); });
-  for (const auto& [zone, use] : losses) zones_->used(zone, use);
 }
 
 void SliceFile::note_frames(const std::set<FrameId>& frames, uint64_t zone) {
@@ -234,12 +307,12 @@ void SliceFile::note_frames(const std::set<FrameId>& frames, uint64_t zone) {
     frames_.erase(by_age_.front());
 }
 
-// Returns what older zones have lost to them.
-std::map<uint64_t, Zones::Use> SliceFile::put_marks(std::span<const SliceMark> marks, uint64_t origin) {
+// Adds what older zones have lost to them.
+void SliceFile::put_marks(std::span<const SliceMark> marks, uint64_t origin,
+                          std::map<uint64_t, Zones::Use>& losses) {
   const auto staleness = [&](const MarkTable::Entry& entry) {
     return slice_of(entry) ? age_of(entry) : UINT64_MAX;
   };
-  std::map<uint64_t, Zones::Use> losses;
   for (const SliceMark& mark : marks) marks_.prefetch(mark.key);
   for (const SliceMark& mark : marks) {
     const uint64_t position = origin + mark.offset;
@@ -251,7 +324,6 @@ std::map<uint64_t, Zones::Use> SliceFile::put_marks(std::span<const SliceMark> m
     entry = {position / kSliceAlignment % MarkTable::kPositions, MarkTable::size_in_units(mark.size),
              MarkTable::check(mark.key)};
   }
-  return losses;
 }
 
 }  // namespace varve

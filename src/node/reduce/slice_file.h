@@ -1,5 +1,8 @@
 // The disk cache's slices on disk, and the table that finds them by their marks. Both survive a restart.
 // Slices form one stream, which is cut into zones. The file keeps the zones that are worth most.
+//
+// A slice takes its place in the stream, and can be found, before it is written. Until then it is read from
+// memory.
 #pragma once
 
 #include <deque>
@@ -40,17 +43,27 @@ class SliceFile {
 
   Task<> catch_up();
 
-  // Writes in the background.
-  void keep(std::vector<Parcel> parcels);
-
   bool holds(FrameId id) const;
 
+  // Of the parcels that have a place, and are still in memory.
+  size_t unwritten_bytes() const { return unwritten_bytes_; }
+
   // The rest needs is_ready().
+
+  // Returns their positions. Give each to write() or drop() later.
+  Task<std::vector<uint64_t>> place(std::vector<Parcel> parcels);
+
+  // In the background. A zone that has left by then is not written.
+  void write(std::span<const uint64_t> positions);
+  void drop(std::span<const uint64_t> positions);
+
+  bool is_in_memory(uint64_t position) const { return !unwritten_from(position).empty(); }
+
   const Zones& zones() const { return *zones_; }
   void used(uint64_t zone, Zones::Use use) { zones_->used(zone, use); }
   Span extent() const { return {zones_->oldest_known() * kZoneSize, end_}; }
 
-  // The first stretch from `position` on that the file holds without a break, up to `most` bytes.
+  // The first stretch from `position` on that is on the disk without a break, up to `most` bytes.
   Span held_from(uint64_t position, size_t most) const;
 
   // Shorter if a part has left. A slot that is taken meanwhile gives other bytes, so check them.
@@ -63,16 +76,28 @@ class SliceFile {
   std::optional<Marked> find_held_or_watched(uint64_t key) const;
 
  private:
+  // A zone that is still being filled or written.
+  struct OpenZone {
+    ZoneNotes written;
+    bool is_saved = true;
+    size_t unwritten_parts = 0;
+    uint32_t anchors = 0;
+    std::map<SliceKind, size_t> filled_by;
+  };
+
+  Bytes unwritten_from(uint64_t position) const;
   uint64_t age_of(const MarkTable::Entry& entry) const;
   std::optional<Marked> slice_of(const MarkTable::Entry& entry) const;
   Task<> open();
   Task<> for_each_saved(std::function<void(uint32_t slot, const ZoneNotes&)> visit);
   Task<> write_waiting();
-  Task<> write(const Parcel& parcel);
-  Task<bool> append(Bytes part);
-  Task<> save_notes();
+  void take_place(const Parcel& parcel);
+  Task<> write_parcel(uint64_t position);
+  Task<bool> write_part(uint64_t position, Bytes part);
+  void release(uint64_t position);
+  Task<> save_notes(uint64_t first_zone, uint64_t last_zone);
   void note_frames(const std::set<FrameId>& frames, uint64_t zone);
-  std::map<uint64_t, Zones::Use> put_marks(std::span<const SliceMark> marks, uint64_t origin);
+  void put_marks(std::span<const SliceMark> marks, uint64_t origin, std::map<uint64_t, Zones::Use>& losses);
 
   Disk& disk_;
   uint64_t size_;
@@ -83,11 +108,12 @@ class SliceFile {
   Signal opened_;
   Instant resting_until_;
 
-  std::deque<Parcel> waiting_;
+  std::map<uint64_t, Parcel> unwritten_;  // By position.
+  size_t unwritten_bytes_ = 0;
+  std::deque<uint64_t> waiting_;  // For the disk.
   Signal has_work_;
   Signal wrote_;
-  ZoneNotes notes_;  // Of the zone that is being filled.
-  std::map<SliceKind, size_t> filled_by_;
+  std::map<uint64_t, OpenZone> open_zones_;
 
   Semaphore using_marks_{1};  // For the next three, which other threads read.
   uint64_t end_ = 0;

@@ -283,6 +283,20 @@ TEST_F(DiskCacheTest, NoSliceReachesTheDiskUnlessItsPackWasStored) {
   }
 }
 
+// A full uplink keeps seconds of batches waiting, and their frames may leave memory meanwhile.
+TEST_F(DiskCacheTest, APageIsFoundWhileItsPackWaitsForTheUplink) {
+  run([&]() -> Task<> {
+    const std::vector fresh{write_at(0, table_)};
+    start();
+    const Reduced first = co_await node_->reduce(fresh);
+    co_await flush_memory();
+    co_await store_->put(pack_key(first.packs[0].id), first.packs[0].content, Urgency::kData);
+    const Shipped second = co_await visit(20);
+    EXPECT_LT(second.uploaded, table_.size() / 50);
+    EXPECT_TRUE(second.leans_on.contains(first.packs[0].id));
+  });
+}
+
 TEST(Admission, AVolumeThatNeverMatchesKeepsOnlyATrickle) {
   Admission admission;
   const auto kept_of = [&](uint64_t volume, size_t matched) {
