@@ -19,6 +19,9 @@ constexpr size_t kReadsInJob = 32;
 
 // Expanded. The size of a compressed one is not known before it is read.
 constexpr size_t kMeanSlice = kUsualSlice * 3 / 2;
+constexpr size_t kUsualExpansion = 3;
+
+constexpr size_t kMostBetweenRows = 96 * kKiB;
 
 constexpr Duration kPatience = 2s;
 
@@ -147,6 +150,19 @@ Task<> DiskCache::for_each_block(const Batch& batch, Visit visit) {
   });
 }
 
+// A fold's rows come in any order, and most of them have no mark. So where two slices that lie close together
+// have such rows, those between them probably do too. The first clue is widened to cover them.
+void DiskCache::join_neighbours(std::span<Clue> clues, size_t budget) {
+  for (size_t i = clues.size(); i-- > 1;) {
+    Span& first = clues[i - 1].slice;
+    const uint64_t gap = clues[i].slice.begin - std::min(first.end, clues[i].slice.begin);
+    if (!clues[i - 1].is_unfolded || !clues[i].is_unfolded || gap > kMostBetweenRows) continue;
+    if (gap * kUsualExpansion > budget) break;
+    budget -= gap * kUsualExpansion;
+    first.end += gap;
+  }
+}
+
 // Returns one clue for each slice, in their order.
 Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clue>> by_share,
                                                      const CacheView& memory, size_t budget) {
@@ -173,6 +189,7 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
     }
     std::vector<Clue> clues;
     for (const auto& [slice, clue] : std::exchange(chosen, {})) clues.push_back(clue);
+    join_neighbours(clues, budget - std::min(bytes, budget));
     return clues;
   });
 }
@@ -212,7 +229,7 @@ std::vector<DiskCache::Spans> DiskCache::plan_reads(Spans slices) {
   return reads;
 }
 
-// `take` runs off the loop, for each slice that arrives whole and in time.
+// `take` runs off the loop, with what arrives in time of each span.
 Task<> DiskCache::read_all(std::span<const Spans> all_reads, Take take) {
   const auto run_job = [&](size_t job) -> Task<> {
     const auto rest = all_reads.subspan(job * kReadsInJob);
@@ -226,7 +243,7 @@ Task<> DiskCache::read_all(std::span<const Spans> all_reads, Take take) {
         for (const Span& span : reads[i]) {
           const uint64_t offset = span.begin - reads[i].front().begin;
           if (offset >= stored.size()) continue;
-          if (const auto slice = first_slice(stored.slice(offset))) take(job, span, *slice);
+          take(job, span, stored.slice(offset, std::min(span.end - span.begin, stored.size() - offset)));
         }
       }
     });
@@ -330,16 +347,20 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
     std::vector<std::vector<OldFrame>> by_job(jobs_for(reads.size()));
     std::vector<std::vector<Placed<OldFrame>>> to_renew(by_job.size());
     std::vector<std::vector<Clue>> guessed_right(by_job.size());
-    co_await read_all(reads, [&](size_t job, Span place, const StoredSlice& slice) {
-      OldFrame opened = open_slice(slice);
+    co_await read_all(reads, [&](size_t job, Span place, const Bytes& stored) {
+      const auto slice = first_slice(stored);
+      if (!slice) return;
+      OldFrame opened = open_slice(*slice);
       const Clue& clue = *std::ranges::lower_bound(chosen, place, {}, &Clue::slice);
       if (clue.volume) {
         if (!is_version_of(*opened.frame, clue.key, clue.content)) return;
         guessed_right[job].push_back(clue);
       }
       by_job[job].push_back(std::move(opened));
-      if (is_due[&clue - chosen.data()] || slice.origin == SliceOrigin::kMirror)
+      if (is_due[&clue - chosen.data()] || slice->origin == SliceOrigin::kMirror)
         to_renew[job].emplace_back(place, by_job[job].back());
+      for (const StoredSlice& next : split_slices(stored.slice(slice->stored.size())))
+        by_job[job].push_back(open_slice(next));
     });
     for (const Clue& clue : joined(guessed_right)) {
       guesses_.earn(clue.volume.value_or(0), 0, kUsualSlice);
@@ -416,8 +437,8 @@ Task<std::vector<LentSlice>> DiskCache::lend(std::vector<uint64_t> keys, size_t 
   const std::vector<Span> slices(chosen.begin(), chosen.end());
   const std::vector<Spans> reads = plan_reads(slices);
   std::vector<std::vector<Placed<StoredSlice>>> by_job(jobs_for(reads.size()));
-  co_await read_all(reads, [&](size_t job, Span place, const StoredSlice& slice) {
-    by_job[job].emplace_back(place, slice);
+  co_await read_all(reads, [&](size_t job, Span place, const Bytes& stored) {
+    if (const auto slice = first_slice(stored)) by_job[job].emplace_back(place, *slice);
   });
   co_return co_await to_lend(joined(by_job));
 }

@@ -98,7 +98,7 @@ class DiskCache {
     bool is_held = true;
     bool is_unfolded = false;
   };
-  using Take = std::function<void(size_t job, Span place, const StoredSlice& slice)>;
+  using Take = std::function<void(size_t job, Span place, const Bytes& stored)>;
   using Visit = std::function<void(size_t share, const Block& block, std::vector<Clue> clues)>;
 
   Task<std::vector<uint64_t>> place(std::vector<Parcel> parcels);
@@ -111,6 +111,7 @@ class DiskCache {
   static Task<std::map<uint64_t, Zones::Use>> count_uses(std::vector<std::vector<Clue>>& by_share,
                                                          const CacheView& memory);
   static Task<std::set<PackId>> packs_of(std::span<const OldFrame> slices);
+  static void join_neighbours(std::span<Clue> clues, size_t budget);
   static Task<std::vector<Clue>> choose(std::vector<std::vector<Clue>> by_share, const CacheView& memory,
                                         size_t budget);
   static std::vector<Spans> plan_reads(Spans slices);
