@@ -1,6 +1,7 @@
 """The cluster of a burst: nodes with cores of their own, and caches that are scaled to the data."""
 
 import os
+import re
 import signal
 from argparse import Namespace
 from collections.abc import Iterator
@@ -25,6 +26,15 @@ def cache_settings(data: int, args: Namespace) -> list[str]:
     flash = flash_for(data, args.nodes)
     caches = ("disk_cache", "cache_size", "index_memory")
     return [*(f"node.{cache}={flash // MiB}MiB" for cache in caches), "node.upload_cache=0"]
+
+
+def take_disk_cache(lab: Lab, node: str) -> None:
+    """An idle node would mirror the leader's slices and lend them back, which doubles the leader's flash."""
+    config = lab.root / "config" / f"{node}.toml"
+    text, count = re.subn(r"(?m)^disk_cache = .*$", 'disk_cache = "0"', config.read_text())
+    if count != 1:
+        raise AssertionError(f"{config} sets no disk cache")
+    config.write_text(text)
 
 
 def give_cores(lab: Lab, nodes: list[str], count: int) -> None:
@@ -68,6 +78,8 @@ def open_site(groups: list[str], data: int, args: Namespace) -> Iterator[Lab]:
         if args.nodes == 1:
             lab.varve("node", "drain", FOLLOWER)
         lab.kill(*nodes, how=signal.SIGTERM)
+        if args.nodes == 1 and not args.warm:
+            take_disk_cache(lab, FOLLOWER)
         give_cores(lab, [LEADER, FOLLOWER] if args.nodes == 1 else nodes, args.cores)
         for group in groups:
             lab.create_group(group)
