@@ -1,9 +1,7 @@
 #include "node/ship/batcher.h"
 
-#include <boost/range/irange.hpp>
-#include <numeric>
-
 #include "base/runtime/offload.h"
+#include "node/ship/backlog_parts.h"
 
 namespace varve {
 namespace {
@@ -28,6 +26,9 @@ constexpr double kJournalLedInAPeriod = 0.03;
 // While a batch waits for another node to store the same data.
 constexpr double kJournalLedInAWait = 0.1;
 
+// A group's long turn delays the release of at most one such part of the journal.
+constexpr uint64_t kTurnsInJournal = 16;
+
 // Positions that a log has jumped over count as records, and no part of so large a backlog would fit a batch.
 constexpr uint64_t kMostRecords = uint64_t{1} << 32;
 
@@ -38,33 +39,6 @@ uint64_t untaken_size(const GroupShipper& group) {
 
 // More is being written.
 uint64_t with_slack(uint64_t bytes) { return bytes + (bytes / 8) + (64 * kKiB); }
-
-struct Backlog {
-  uint64_t bytes = 0;
-  Duration age{};
-};
-
-// Of each backlog, what is older than one common age, `total` bytes in all. Groups share the journals'
-// segments, so taking one group's writes of a minute frees nothing, and taking all groups' writes of a second
-// does.
-std::vector<uint64_t> oldest_parts(const std::vector<Backlog>& backlogs, uint64_t total) {
-  const auto parts_at = [&](Duration cut) {
-    std::vector<uint64_t> parts;
-    for (const auto& [bytes, age] : backlogs) {
-      const double older = 1 - std::min(1.0, to_seconds(cut) / to_seconds(age + 1ms));
-      parts.push_back(static_cast<uint64_t>(older * static_cast<double>(bytes)));
-    }
-    return parts;
-  };
-  const auto is_too_much = [&](int64_t microseconds) {
-    const std::vector<uint64_t> parts = parts_at(1us * microseconds);
-    return std::reduce(parts.begin(), parts.end()) > total;
-  };
-  Duration oldest{};
-  for (const Backlog& backlog : backlogs) oldest = std::max(oldest, backlog.age + 2ms);
-  const auto cuts = boost::irange<int64_t>(0, oldest / 1us);
-  return parts_at(1us * *std::partition_point(cuts.begin(), cuts.end(), is_too_much));
-}
 
 }  // namespace
 
@@ -160,9 +134,10 @@ std::vector<Batcher::Share> Batcher::choose(bool backlogs) const {
 
   // A group that is nearly due goes along.
   std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
-  std::vector<Backlog> due;
-  for (const Share& share : shares) due.push_back({share.bytes, age(share)});
-  const std::vector<uint64_t> parts = oldest_parts(due, left);
+  std::vector<GroupBacklog> due;
+  for (const Share& share : shares)
+    due.push_back({share.bytes, age(share), last_taken_.contains(share.group->log().group().id)});
+  const std::vector<uint64_t> parts = next_parts(due, left, journal_size_ / kTurnsInJournal);
   for (size_t i = 0; i < shares.size(); ++i) {
     if (parts[i] > 0)
       chosen.push_back({shares[i].group, parts[i] == shares[i].bytes ? with_slack(parts[i]) : parts[i]});
@@ -184,6 +159,8 @@ Task<> Batcher::run() {
         co_await shared_.wake_batcher.wait_for(deadline - now());
       gathering_ = false;
       if (!shared_.taken.empty()) {
+        last_taken_.clear();
+        for (const auto& window : shared_.taken) last_taken_.insert(window->group);
         tasks_.spawn(reduce(std::exchange(shared_.taken, {})));
         continue;
       }

@@ -18,6 +18,11 @@ class Batcher {
   // Whether lag is near its target, or the journal is filling.
   bool is_behind() const;
 
+  // Whether a new batch would have to wait for the uplink.
+  bool fills_uplink() const {
+    return shared_.uploader.is_full() || !shared_.uploader.has_room(reducing_bytes_);
+  }
+
   // For a node that queues for the uplink.
   UplinkNeed need() const;
 
@@ -42,6 +47,7 @@ class Batcher {
   uint64_t batch_bytes_;
   Duration batch_age_;
   uint64_t journal_size_;
+  std::set<GroupId> last_taken_;
   std::set<GroupId> reading_;
   uint64_t reading_bytes_ = 0;
   bool gathering_ = false;  // Waits for a batch's reads.
