@@ -188,6 +188,8 @@ Task<std::vector<OldFrame>> Borrower::fetch(Evidence evidence, Limits limits, Ta
   for (const auto& [id, shared] : ranked) {
     if (id.pack.writer != own_writer_ && shared >= kLeastDuplicate) of_others += shared;
   }
+  const bool is_awaited = of_others * kAwaitedShare >= limits.batch_size;
+  if (!is_awaited && !limits.has_time) co_return std::vector<OldFrame>();
   Round round(*this, limits);
   const auto borrow = [&](size_t rank) -> Task<> {
     try {
@@ -198,7 +200,7 @@ Task<std::vector<OldFrame>> Borrower::fetch(Evidence evidence, Limits limits, Ta
   };
   Task<> fetching =
       race(parallel_for(ranked.size(), kParallelFetches, borrow), round.until_out_of_patience());
-  if (of_others * kAwaitedShare >= limits.batch_size) {
+  if (is_awaited) {
     co_await fetching;
   } else {
     co_await race(std::move(until_needed), std::move(fetching));

@@ -28,6 +28,7 @@ class Borrower {
     size_t memory = 0;  // For all the frames.
     size_t room = 0;    // What the caches have free. Frames that fit there need share less.
     Duration lag{};
+    bool has_time = true;  // Without it, only what the batch waits for would arrive soon enough.
   };
 
   explicit Borrower(Bucket bucket);

@@ -142,7 +142,7 @@ void DiskCache::look_up_pages(const Block& block, std::vector<Clue>& clues) {
 Task<> DiskCache::for_each_block(const Batch& batch, Visit visit) {
   const auto turn = co_await file_.hold_marks();
   co_await parallel_for(batch.shares(), kParallelLookups, [&](size_t share) {
-    return offload(Pool::kCompute, [&, share] {
+    return offload(Pool::kBrief, [&, share] {
       batch.for_each_block(share, [&](const Block& block) {
         if (block.may_copy) visit(share, block, look_up(block));
       });
@@ -171,9 +171,9 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
                        : memory.finds(clue.key, {clue.content, kAnchorSpan});
   };
   co_await parallel_for(by_share.size(), kParallelLookups, [&](size_t share) {
-    return offload(Pool::kCompute, [&, share] { std::erase_if(by_share[share], is_in_memory); });
+    return offload(Pool::kBrief, [&, share] { std::erase_if(by_share[share], is_in_memory); });
   });
-  co_return co_await offload(Pool::kCompute, [&] {
+  co_return co_await offload(Pool::kBrief, [&] {
     // If the budget is short, a page's newest slice is worth more than another page's old one, or a guess.
     std::vector<Clue> lacking = joined(by_share);
     std::ranges::stable_sort(lacking, std::greater{},
@@ -198,7 +198,7 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
 Task<std::map<uint64_t, Zones::Use>> DiskCache::count_uses(std::vector<std::vector<Clue>>& by_share,
                                                            const CacheView& memory) {
   std::map<uint64_t, Zones::Use> uses;
-  co_await offload(Pool::kCompute, [&] {
+  co_await offload(Pool::kBrief, [&] {
     std::unordered_set<uint64_t> keys;
     for (std::vector<Clue>& clues : by_share) {
       for (const Clue& clue : clues) {
@@ -252,7 +252,7 @@ Task<> DiskCache::read_all(std::span<const Spans> all_reads, Take take) {
 }
 
 Task<std::set<PackId>> DiskCache::packs_of(std::span<const OldFrame> slices) {
-  return offload(Pool::kCompute, [slices] {
+  return offload(Pool::kBrief, [slices] {
     std::set<PackId> packs;
     for (const OldFrame& slice : slices) {
       for (const FrameName& name : slice.frame->names) packs.insert(name.id.pack);
@@ -274,7 +274,7 @@ Task<std::vector<MarkedSlice>> DiskCache::with_marks(std::span<const Placed<OldF
   std::vector<MarkedSlice> marked;
   if (slices.empty()) co_return marked;
   const auto turn = co_await file_.hold_marks();
-  co_await offload(Pool::kCompute, [&] {
+  co_await offload(Pool::kBrief, [&] {
     for (const auto& [place, slice] : slices) {
       const auto leads_there = [&, begin = place.begin](uint64_t key) {
         const auto found = file_.find(key);
@@ -307,7 +307,7 @@ bool DiskCache::needs_renewal(const Clue& clue) const {
 Task<> DiskCache::keep_again(std::span<const MarkedSlice> slices, SliceOrigin origin) {
   if (slices.empty() || !takes_more()) co_return;
   std::vector<Parcel> parcels =
-      co_await offload(Pool::kCompute, [&, how = packing()] { return wrap_again(slices, origin, how); });
+      co_await offload(Pool::kBrief, [&, how = packing()] { return wrap_again(slices, origin, how); });
   file_.write(co_await file_.place(std::move(parcels)));
 }
 
@@ -326,7 +326,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
   const auto uses = co_await count_uses(by_share, memory);
   std::vector<Span> slices;
   const std::vector<Clue> chosen = co_await choose(std::move(by_share), memory, budget);
-  co_await offload(Pool::kCompute, [&] {
+  co_await offload(Pool::kBrief, [&] {
     for (size_t share = 0; share < batch.shares(); ++share) {
       batch.for_each_block(share, [&](const Block& block) {
         guesses_.earn(block.volume, block.content.size() / kGuessedShare, 0);
@@ -366,7 +366,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
       guesses_.earn(clue.volume.value_or(0), 0, kUsualSlice);
       file_.used(clue.slice.begin / kZoneSize, {.seen = 1, .needed = 1});
     }
-    const std::vector<Placed<OldFrame>> renewed = co_await offload(Pool::kCompute, [&] {
+    const std::vector<Placed<OldFrame>> renewed = co_await offload(Pool::kBrief, [&] {
       std::ranges::move(joined(by_job), std::back_inserter(found));
       return joined(to_renew);
     });

@@ -86,7 +86,7 @@ void EffortDial::follow(const Load& load) {
   const bool queues = load.batches > kQueueing;
   is_pressed_ = queues && !load.uplink_is_full && (load.is_behind || load.cores_full > kCoresToSpare);
   if (is_fixed_) return;
-  if (is_pressed_ || (queues && load.cores_full > kShortOfCores)) {
+  if (is_pressed_) {
     spend_less(load);
   } else {
     spend_more(load);
@@ -104,11 +104,10 @@ void EffortDial::follow(const Load& load) {
 }
 
 void EffortDial::spend_less(const Load& load) {
-  if (has_sorted_) {
-    sorting_cores_ = std::max(sorting_cores_ - (2 * kSortingStep * cores_), 0.0);
-  } else if (effort_ > kThriftyEffort) {
+  if (has_sorted_) return;  // It stops sorting first.
+  if (effort_ > kThriftyEffort) {
     --effort_;
-  } else if (is_pressed_ && load.is_behind && load.cores_full > kShortOfCores) {
+  } else if (load.is_behind && load.cores_full > kShortOfCores) {
     if (!load.unfolds || unfolding_cores_ <= kLeastUnfoldingCores) {
       effort_ = std::max(effort_ - 1, kLowestEffort);
     } else if (load.lag >= kBacklog) {
@@ -117,8 +116,9 @@ void EffortDial::spend_less(const Load& load) {
   }
 }
 
+// While packs queue for the uplink, the cores keep up with it, however full they are.
 void EffortDial::spend_more(const Load& load) {
-  if (load.cores_full > kCoresToSpare && load.batches > 1) return;
+  if (!load.uplink_is_full && load.cores_full > kCoresToSpare && load.batches > 1) return;
   if (effort_ == kThriftyEffort || (effort_ == kUsualEffort && load.batches < kMostlyIdle)) ++effort_;
   sorting_cores_ = std::min(sorting_cores_ + (kSortingStep * cores_), kMostForSorting * cores_);
 }

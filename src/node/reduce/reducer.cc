@@ -206,7 +206,7 @@ class Reducer::Pipeline {
     if (evidence.empty()) co_return std::vector<OldFrame>();
     const size_t budget = std::min(3 * batch.size() + 8 * kMiB, options_.cache_size / 4);
     const Borrower::Limits limits{batch.size(), budget, uses_disk() ? disk_->room() : cache_.room(),
-                                  now() - written};
+                                  now() - written, !dial_.is_pressed()};
     co_return co_await borrower_.fetch(std::move(evidence), limits, until_needed(call));
   }
 
@@ -265,7 +265,7 @@ class Reducer::Pipeline {
     const bool keeps_borrowed = uses_disk() && disk_->takes_more();
     const SlicePacking packing = keeps_borrowed ? disk_->packing() : SlicePacking::kPlain;
     std::vector<std::vector<OldFrame>> jobs;
-    co_await offload(Pool::kCompute, [&] {
+    co_await offload(borrowed.empty() ? Pool::kBrief : Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
         view.adopt(old);
         if (keeps_borrowed) std::ranges::move(cut_literals(view, old, packing), std::back_inserter(parcels));

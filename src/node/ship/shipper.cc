@@ -55,7 +55,7 @@ class NodeShipper : public Shipper, Sender {
                   .disk = &parts_.disk,
                   .disk_cache_size = parts_.options.disk_cache_size,
                   .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server},
-                  .uplink_is_full = [this] { return uploader_.is_full(); },
+                  .uplink_is_full = [this] { return batcher_.fills_uplink(); },
                   .is_behind = [this] { return batcher_.is_behind(); }}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{

@@ -26,14 +26,14 @@ TEST(EffortDial, SpendsSpareCpuOnABacklogAndGivesItBack) {
   EXPECT_EQ(settle(dial, kCalm), 4);
 }
 
-TEST(EffortDial, KeepsOnlyWhatSavesMuchWhileCoresAndUplinkAreBothFull) {
+TEST(EffortDial, GivesUpNothingWhileTheCoresKeepTheUplinkFull) {
   Load both = kFullCores;
   both.uplink_is_full = both.unfolds = true;
   both.lag = 1min;
   for (const Load& before : {kSlowUplink, kFullCores}) {
     EffortDial dial({}, 8);
     settle(dial, before);
-    EXPECT_EQ(settle(dial, both), 3);
+    EXPECT_GE(settle(dial, both), 4);
     EXPECT_EQ(dial.cores_for_unfolding(), 8);
     EXPECT_TRUE(dial.refines(false));
   }
@@ -67,7 +67,8 @@ TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
   Instant moment;
   const Content text = encoders::rows(kMiB, 1);
   const Content binary = noise(kMiB, 1);
-  // Of 100 frames a second. Each that is sorted fills the cores for another hundredth of the time.
+  // Of 100 frames a second. Each that is sorted fills the cores for another hundredth of the time, and
+  // the uplink runs dry once they are always full.
   const auto sorted_beside = [&](double cores_full, Duration lag = 1min, bool uplink_is_full = true) {
     int sorted = 0;
     for (int second = 0; second < 60; ++second, moment += 1s) {
@@ -76,7 +77,7 @@ TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
       for (int frame = 0; frame < 100; ++frame) count += dial.sorts(text, moment) ? 1 : 0;
       dial.follow({.batches = 2,
                    .cores_full = cores_full + (count / 100.0),
-                   .uplink_is_full = uplink_is_full,
+                   .uplink_is_full = uplink_is_full && cores_full + (count / 100.0) < 1,
                    .lag = lag});
       if (second >= 30) sorted += count;
     }
@@ -84,7 +85,7 @@ TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
     return sorted / 30;
   };
   EXPECT_NEAR(sorted_beside(0), 38, 2);
-  EXPECT_EQ(sorted_beside(0.6), 0);
+  EXPECT_LT(sorted_beside(0.85), 15);
   EXPECT_NEAR(sorted_beside(0), 38, 2);
   EXPECT_EQ(sorted_beside(0, 5s), 0);
   EXPECT_EQ(sorted_beside(0, 1min, false), 0);
