@@ -69,6 +69,7 @@ def main() -> int:
     parser = parser_for(__doc__)
     parser.add_argument("--scale", type=int, default=20, help="pgbench's: 15 MB each (20)")
     parser.add_argument("--seconds", type=int, default=60, help="of pgbench at the first site (60)")
+    parser.add_argument("--unshipped", type=int, default=2, help="more seconds, which are lost (2)")
     args = parser.parse_args()
     score = Scorecard()
     with ExitStack() as stack:
@@ -97,6 +98,8 @@ def main() -> int:
             downloaded, uploaded = relay.downloaded, first.status()["store"]["uploaded_bytes"]
             work(database, args.seconds)
             shipped = count_checked(database)
+            if not args.unshipped:
+                database.sql("checkpoint")
             first.wait("pg", "shipped", PATIENCE)
             catch_up(first, there)
             uploaded = first.status()["store"]["uploaded_bytes"] - uploaded
@@ -105,7 +108,8 @@ def main() -> int:
                 "  the standby downloads", (relay.downloaded - downloaded) / uploaded, "times", most=1.3
             )
             first.set_store(errors=1)
-            work(database, 2)
+            if args.unshipped:
+                work(database, args.unshipped)
         for host in hosts:
             host.kill()
         first.kill(*first.names("node"), *first.names("etcd"))

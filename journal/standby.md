@@ -33,3 +33,36 @@ A lease would have the standby write the bucket. Without one its moment may expi
 ## Metrics
 
 A port would need the cluster's certificates, which a standby does not have, or else be open to all. A file for the node exporter needs neither, and its age shows a standby that has died.
+
+## The disk cache
+
+Each step reads its span's segments again, and a database's new pages are differences from frames of earlier steps. Several standbys followed one PostgreSQL with 240 MB under pgbench, side by side, for two periods of 40 s.
+
+| Standby | Downloaded, of what was uploaded |
+| --- | --- |
+| The defaults | 1.09 and 1.07 times |
+| No disk cache, and 2 GiB of memory, in which the database fits | 1.56 and 1.69 |
+| The disk cache, and 64 MiB of memory | 1.09 and 1.07 |
+| Neither, in an earlier run | It wrote 1 MB/s, and fell minutes behind |
+| The defaults, just restarted | 12.7 and 1.26 |
+
+Generated rows in 200 groups hid this: 1.09 without the cache, and 1.02 with it. A cache that outlasts a restart would need its index on disk, and was not built.
+
+## Failing back misses its target on a database
+
+With 0.8% to 0.9% of PostgreSQL's volumes changed, it downloaded 30% of a full restore at 321 MB, and 81% at 791 MB. With 4.5%, which included two seconds of unshipped pgbench, it was 78%. The target was 3% for 1%.
+The guess that the share would fall with the database's size was wrong: changes are scattered, and a frame holds about a thousand pages.
+
+| Idea, not built | Why |
+| --- | --- |
+| Take a page's base from the disk at the same address, and let the checksum judge | A standby would make thousands of wrong guesses a second, and 32 bits would pass one within weeks |
+| Take bases from the disk by an exact map of pieces | A page's base is usually an older version than the disk has, and one miss fetches the whole frame. A page with an unshipped write has no local source at all |
+| Store databases in strips | It changes what the reducer stores, and costs ratio |
+
+## Tests
+
+Three planted bugs each leave out one ordering of a step: the redo's sync, the note before the writes, and the disks' sync. The simulator caught them in 6, 8 and 9 of 24 seeds.
+
+Reading the code again found what no test had. A standby that met an unknown disk in use only tried again, so it would have overwritten a live primary at its splitter's next restart. It now notes such a disk, and leaves it alone.
+
+One run of the restore's test downloaded 5.5 MB, where 40 others took 1.2 to 1.7. That is one frame more. Some packs of random data were 5 KB smaller than the rest, as they would be with one frame that is not in strips. That cause was not confirmed. The test's volume now has a seed.
