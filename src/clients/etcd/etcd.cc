@@ -145,7 +145,8 @@ uint64_t Etcd::term() const {
 }
 
 Task<std::optional<KvEntry>> Etcd::get(std::string key) {
-  const auto pairs = items(*co_await gateway_->read_key(prefix_ + key), "kvs");
+  const Json reply = co_await gateway_->read("kv/range", {{"key", to_base64(prefix_ + key)}});
+  const auto pairs = items(reply, "kvs");
   co_return pairs.empty() ? std::nullopt : std::optional(entry_of(pairs.front(), prefix_.size()));
 }
 

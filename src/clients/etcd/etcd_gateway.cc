@@ -161,34 +161,12 @@ Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& requ
   }
 }
 
-template <class T>
-Task<T> Etcd::Gateway::give_up_in_the_end() {
-  co_await sleep_for(patience_);
-  throw lost_at_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
-}
-
 Task<Json> Etcd::Gateway::read(std::string path, Json request) {
-  co_return co_await race(keep_reading(path, request), give_up_in_the_end<Json>());
-}
-
-Task<std::shared_ptr<const Json>> Etcd::Gateway::read_key(std::string key) {
-  const auto [readers, is_first] = next_readers_.try_emplace(key);
-  const auto answer = readers->second.emplace_back();
-  if (is_first) shared_reads_.spawn(serve_readers(key));
-  co_return co_await race(answer.get(), give_up_in_the_end<std::shared_ptr<const Json>>());
-}
-
-Task<> Etcd::Gateway::serve_readers(std::string key) {
-  while (!next_readers_.at(key).empty()) {
-    const Readers readers = std::exchange(next_readers_.at(key), {});
-    try {
-      const auto reply = std::make_shared<const Json>(co_await read(kRange, {{"key", to_base64(key)}}));
-      for (const auto& reader : readers) reader.set(reply);
-    } catch (const std::exception&) {
-      for (const auto& reader : readers) reader.fail(std::current_exception());
-    }
-  }
-  next_readers_.erase(key);
+  const auto give_up = [this]() -> Task<Json> {
+    co_await sleep_for(patience_);
+    throw lost_at_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
+  };
+  co_return co_await race(keep_reading(path, request), give_up());
 }
 
 Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }

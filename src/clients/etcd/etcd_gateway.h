@@ -18,10 +18,6 @@ class Etcd::Gateway {
   // For a call that is safe to repeat. A member that is slow to answer is raced against the others.
   Task<Json> read(std::string path, Json request);
 
-  // Reads one key. Those who ask while a read of it is under way share the next, which begins after they
-  // asked.
-  Task<std::shared_ptr<const Json>> read_key(std::string key);
-
   // For one that is not: it reaches one member at most.
   Task<Json> write(std::string path, Json request);
 
@@ -55,8 +51,6 @@ class Etcd::Gateway {
     bool is_probed = false;
   };
 
-  using Readers = std::vector<Promise<std::shared_ptr<const Json>>>;
-
   HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
   Json parse(size_t member, const HttpResponse& response);
   Duration head_start() const;
@@ -65,9 +59,6 @@ class Etcd::Gateway {
   Task<> search();
   Task<Json> give_up_when_passed(size_t member);
   Task<Json> keep_reading(const std::string& path, const Json& request);
-  Task<> serve_readers(std::string key);
-  template <class T>
-  Task<T> give_up_in_the_end();
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 
@@ -95,9 +86,7 @@ class Etcd::Gateway {
   // Each call in flight takes a connection. Hundreds at once would stall etcd with their handshakes.
   Semaphore reads_{16};
   Semaphore writes_{16};
-  std::map<std::string, Readers> next_readers_;  // For each key that is being read.
   Scope probes_;
-  Scope shared_reads_;
 };
 
 }  // namespace varve
