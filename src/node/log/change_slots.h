@@ -52,6 +52,8 @@ class ChangeSlots {
   // If there is none, the group joins that kind's line.
   std::optional<Slot> take(GroupId group, Kind kind);
 
+  bool has_urgent_line() const { return !lines_.front().order.empty(); }
+
   // Calls `offer` for each group whose turn has come. It takes its slot then, or loses its place.
   void serve_lines(const std::function<void(GroupId)>& offer);
 

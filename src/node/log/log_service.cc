@@ -23,6 +23,7 @@ constexpr size_t kTriesToCallOff = 3;   // Fewer may be rivals that are under wa
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
 constexpr Duration kLongestScan = 100ms;
+constexpr Duration kShippingYieldsFor = 5s;
 constexpr Duration kTotalsLast = 250ms;
 
 class RunningLogService : public LogService {
@@ -39,7 +40,11 @@ class RunningLogService : public LogService {
   }
 
   std::vector<std::shared_ptr<GroupLog>> all() const override {
-    const auto leaders = supervisor_.leaders();
+    auto leaders = supervisor_.leaders();
+    // Taking up a log's shipping asks more of etcd than opening its epoch did, and other logs' writes still
+    // wait.
+    if (supervisor_.is_recovering())
+      std::erase_if(leaders, [](const auto& leader) { return leader->epoch_age() < kShippingYieldsFor; });
     return {leaders.begin(), leaders.end()};
   }
 

@@ -31,6 +31,9 @@ class Supervisor {
   size_t groups_led() const { return leaders_.size(); }
   size_t groups_followed() const { return followed_; }
 
+  // More logs wait for a new epoch than it changes at once.
+  bool is_recovering() const { return slots_.has_urgent_line(); }
+
   // From a mirror, or null.
   const Placement* placement(GroupId group) const { return placements_.find(id_text(group)); }
   std::map<GroupId, std::string> deleted_groups() const;
