@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/log/choose_nodes.h"
+#include "node/log/levelling.h"
 #include "node/log/shedding.h"
 
 namespace varve {
@@ -65,13 +66,10 @@ class Measure {
   double mean_ = 1;
 };
 
-bool is_stray(const std::vector<NodeName>& copies, const std::set<NodeName>& leaders_partners) {
-  return copies.size() == kLeastCopies && !leaders_partners.contains(copies.back());
-}
-
 // A sample, and all the nodes that these logs could move to within the copysets.
 Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const Copysets& sets,
-                                           const std::vector<GroupLoad>& groups) {
+                                           const std::vector<GroupLoad>& groups,
+                                           bool (NodeHealth::*is_fit)() const = &NodeHealth::is_fit_to_lead) {
   std::set<NodeName> names;
   for (const GroupLoad& group : groups) names.insert(group.copies.begin(), group.copies.end());
   for (const NodeName& holder : std::set(names)) names.merge(sets.partners_of(holder));
@@ -82,7 +80,7 @@ Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const Copysets& 
         .journalled = health.write_rate,
         .led = health.led_rate,
         .zone = context.zone_of(health.name),
-        .takes_more = health.is_fit_to_lead() && !health.slow_part && !context.is_draining(health.name),
+        .takes_more = (health.*is_fit)() && !health.slow_part && !context.is_draining(health.name),
         .fullness = health.fullness(),
         .groups = health.groups_led + health.groups_followed,
         .partners = sets.partners_of(health.name)};
@@ -120,7 +118,27 @@ Task<> bring_strays_back(LogContext& context, Supervisor& supervisor, const Copy
   }
 }
 
+Task<> spread_backlog(LogContext& context, Supervisor& supervisor, const Copysets& sets) {
+  std::vector<GroupLoad> groups;
+  for (const auto& leader : supervisor.leaders()) {
+    if (leader->epoch_age() >= kMeanInterval && !supervisor.is_placed_by_hand(leader->group().id))
+      groups.push_back({leader->group().id, leader->write_rate(), leader->placement().open.nodes()});
+  }
+  const auto nodes = co_await measure(context, sets, groups, &NodeHealth::is_fit);  // None could ship.
+  for (const GroupLoad& move : level_journals(groups, nodes)) {
+    const auto leader = supervisor.led(move.id).leader;
+    if (!leader || leader->epoch_age() < kMeanInterval) continue;
+    spdlog::info("{}: moving to {} so that all journals fill together", leader->group().name,
+                 fmt::join(move.copies, ", "));
+    co_await supervisor.move(leader, move.copies);
+  }
+}
+
 }  // namespace
+
+bool is_stray(const std::vector<NodeName>& copies, const std::set<NodeName>& leaders_partners) {
+  return copies.size() == kLeastCopies && !leaders_partners.contains(copies.back());
+}
 
 bool are_all_among(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes) {
   return std::ranges::all_of(copies, [&](const NodeName& node) { return nodes.contains(node); });
@@ -209,6 +227,7 @@ Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
     co_await sleep_for(Duration(runtime().random() % kMeanInterval.count()));
     if (supervisor.groups_led() == 0) co_return;
     const Copysets sets = copysets_of(context);
+    if (context.store_contact() == Contact::kFails) co_await spread_backlog(context, supervisor, sets);
     co_await bring_strays_back(context, supervisor, sets);
     std::vector<GroupLoad> groups;
     std::vector<GroupLoad> steady;

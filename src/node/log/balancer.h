@@ -24,6 +24,9 @@ struct NodeLoad {
   std::set<NodeName> partners;  // See copysets.h.
 };
 
+// It has two copies, which are no copyset.
+bool is_stray(const std::vector<NodeName>& copies, const std::set<NodeName>& leaders_partners);
+
 bool are_all_among(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes);
 size_t zones_of(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes);
 

@@ -136,6 +136,35 @@ TEST(Balance, ANodeThatShipsTooSlowlyGivesGroupsAwayAndGetsNoneBack) {
   simulate(body, 1, 128 * kMiB);
 }
 
+TEST(Balance, InAnOutageOfTheStoreAllJournalsFillBeforeAnyHostStops) {
+  struct StoreIsDown : StoreAccess {
+    Contact contact() const override { return Contact::kFails; }
+    void keep_trying() override {}
+  } store;
+  const auto body = [&](LogCluster& cluster) -> Task<> {
+    constexpr size_t kNodes = 8;
+    co_await cluster.begin(kNodes);
+    std::vector<const Journal*> journals;
+    for (size_t i = 1; i <= kNodes; ++i) {
+      LogCluster::Running& node = *cluster.machine(fmt::format("n{}", i)).running;
+      node.logs->watch_store(store);
+      journals.push_back(node.journal.get());
+    }
+    std::list<TestHost> hosts;
+    for (size_t i = 1; i <= 24; ++i) {
+      co_await cluster.add_group(fmt::format("g{}", i));
+      co_await hosts.emplace_back(cluster, "host", fmt::format("g{}", i)).attach();
+      hosts.back().keep_writing(500ms, 120 * kKiB / i);
+    }
+    const auto fullness = [](const Journal* journal) {
+      return static_cast<double>(journal->used()) / static_cast<double>(journal->capacity());
+    };
+    while (fullness(std::ranges::max(journals, {}, fullness)) < 0.92) co_await sleep_for(1s);
+    EXPECT_GT(fullness(std::ranges::min(journals, {}, fullness)), 0.75);
+  };
+  simulate(body, 1, 32 * kMiB);
+}
+
 TEST(Balance, AMoveThatMeetsAReleaseIsStillQuick) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);
