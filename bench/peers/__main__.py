@@ -4,10 +4,12 @@
 
 The subjects take turns, each time on fresh volumes. Varve's CPU includes shipping all that was written, and
 its volumes are then restored from the store and compared with the primaries.
+The jobs `pgbench` and `pgbench-eight` run only when they are named. They count transactions, and no CPU.
 It needs root, the packages in scripts/lib/peers-packages.txt, and 16 GB of disk.
 """
 
 import argparse
+import math
 import sys
 import tempfile
 from collections import defaultdict
@@ -19,19 +21,42 @@ from typing import Any
 
 from bench.common import MB, cpu_seconds, parser_for
 from bench.peers.ceph import ceph
-from bench.peers.fio import JOBS, run_job
-from bench.peers.subjects import VOLUME_SIZE, Setting, disk, nbdkit, qemu, varve
+from bench.peers.fio import JOBS, Outcome, run_job
+from bench.peers.pgbench import CLIENTS, VOLUMES, run_pgbench
+from bench.peers.subjects import VOLUME_SIZE, Setting, disk, nbdkit, qemu, qemu_nbd, varve
 
 SUBJECTS: dict[str, Callable[[Setting], Any]] = {
     "varve": varve,
     "qemu": qemu,
+    "qemu-nbd": qemu_nbd,
     "ceph": ceph,
     "nbdkit": nbdkit,
     "disk": disk,
     "varve-splitter-each": partial(varve, splitter_each=True),  # as QEMU and nbdkit have a process each
     "varve-one-group": partial(varve, one_group=True),
 }
-Row = tuple[float, float, float, float]
+Row = tuple[float, float, float, float, float]
+
+
+def setting_in(
+    stack: ExitStack, options: argparse.Namespace, volumes: int, most: int, reads: bool
+) -> Setting:
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=options.scratch)))
+    return Setting(stack, folder, volumes, most, reads, options.effort)
+
+
+def row_of(outcome: Outcome, cpu: float) -> Row:
+    cpu_per_gb = cpu / (outcome.bytes / 1e9)
+    return outcome.mb_per_second, outcome.p50_us, outcome.p99_us, cpu_per_gb, outcome.per_second
+
+
+def measure_database(subject: str, job_name: str, options: argparse.Namespace) -> Row:
+    with ExitStack() as stack:
+        served = SUBJECTS[subject](setting_in(stack, options, VOLUMES, options.megabytes * MB, False))
+        outcome = run_pgbench(served.uris, CLIENTS[job_name], options.seconds)
+        served.drain()
+        served.verify()
+    return row_of(outcome, math.nan)
 
 
 def measure(subject: str, job_name: str, options: argparse.Namespace) -> Row:
@@ -39,10 +64,8 @@ def measure(subject: str, job_name: str, options: argparse.Namespace) -> Row:
     if job_name == "rand4k":
         most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=options.scratch)))
-        served = SUBJECTS[subject](
-            Setting(stack, folder, job.volumes, most, job.direction == "read", options.effort)
-        )
+        setting = setting_in(stack, options, job.volumes, most, job.direction == "read")
+        folder, served = setting.folder, SUBJECTS[subject](setting)
         run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
         served.drain()
         before = sum(map(cpu_seconds, served.pids))
@@ -50,10 +73,12 @@ def measure(subject: str, job_name: str, options: argparse.Namespace) -> Row:
         served.drain()
         cpu = sum(map(cpu_seconds, served.pids)) - before
         served.verify()
-    return outcome.mb_per_second, outcome.p50_us, outcome.p99_us, cpu / (outcome.bytes / 1e9)
+    return row_of(outcome, cpu)
 
 
 def span(values: tuple[float, ...]) -> str:
+    if math.isnan(values[0]):
+        return ""
     low, high = (f"{value:,.0f}" if value >= 100 else f"{value:.1f}" for value in (min(values), max(values)))
     return low if low == high else f"{low}–{high}"
 
@@ -63,7 +88,7 @@ def main() -> None:
     parser.add_argument(
         "--subjects", nargs="+", choices=SUBJECTS, default=["varve", "qemu", "ceph", "nbdkit"]
     )
-    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
+    parser.add_argument("--jobs", nargs="+", choices=[*JOBS, *CLIENTS], default=list(JOBS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")
     parser.add_argument("--megabytes", type=int, default=3200, help="the most that a run writes")
@@ -74,11 +99,11 @@ def main() -> None:
     for _ in range(options.rounds):
         for job in options.jobs:
             for subject in options.subjects:
-                row = measure(subject, job, options)
+                row = (measure_database if job in CLIENTS else measure)(subject, job, options)
                 rows[job, subject].append(row)
                 print(job, subject, *(f"{value:.2f}" for value in row), file=sys.stderr)
 
-    print("| Job | Subject | MB/s | p50, µs | p99, µs | CPU s/GB |\n" + "| --- " * 6 + "|")
+    print("| Job | Subject | MB/s | p50, µs | p99, µs | CPU s/GB | A second |\n" + "| --- " * 7 + "|")
     for key, runs in rows.items():
         print("|", " | ".join([*key, *map(span, zip(*runs))]), "|")
 

@@ -38,6 +38,7 @@ class Outcome:
     mb_per_second: float
     p50_us: float
     p99_us: float
+    per_second: float
 
 
 def engine_for(uri: str) -> list[str]:
@@ -65,4 +66,6 @@ def run_job(job: Job, uris: list[str], folder: Path, volume_size: int, seconds: 
     done = json.loads(text[text.index("{") :])["jobs"][0][job.direction]
     p50, p99 = (done["lat_ns"]["percentile"][f"{share}.000000"] / 1e3 for share in (50, 99))
     copies = len(uris) // job.volumes
-    return Outcome(done["io_bytes"] // copies, done["bw_bytes"] / copies / 1e6, p50, p99)
+    return Outcome(
+        done["io_bytes"] // copies, done["bw_bytes"] / copies / 1e6, p50, p99, done["iops"] / copies
+    )

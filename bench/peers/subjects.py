@@ -61,6 +61,19 @@ def nbdkit(setting: Setting) -> Served:
     return served
 
 
+def qemu_nbd(setting: Setting) -> Served:
+    """An unprotected disk, with direct I/O. A flush syncs it."""
+    served = Served()
+    for volume in range(setting.volumes):
+        image, socket = setting.folder / f"v{volume}.img", setting.folder / f"v{volume}.sock"
+        prefill(image, VOLUME_SIZE, setting.with_content)
+        options = ("--format=raw", "--cache=none", "--aio=native", "--persistent", "--shared=0")
+        served.uris.append(
+            start_export(setting, served, socket, "qemu-nbd", *options, f"--socket={socket}", image).uri("")
+        )
+    return served
+
+
 def qemu(setting: Setting) -> Served:
     """A quorum of the primary and two remote write logs, for each volume.
 
