@@ -14,6 +14,7 @@
 #include "base/runtime/scope.h"
 #include "base/runtime/spare_time.h"
 #include "base/runtime/thread_pool.h"
+#include "base/runtime/trial.h"
 #include "base/util/defer.h"
 
 namespace varve {
@@ -185,7 +186,11 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  state.context.run();
+  while (state.context.run_one() > 0) {
+    while (trial_polls() && !state.context.stopped()) {
+      if (state.context.poll() == 0 && trial(9) == 0) sched_yield();
+    }
+  }
   if (failure) std::rethrow_exception(failure);
 }
 
