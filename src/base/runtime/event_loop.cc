@@ -14,7 +14,6 @@
 #include "base/runtime/scope.h"
 #include "base/runtime/spare_time.h"
 #include "base/runtime/thread_pool.h"
-#include "base/runtime/trial.h"
 #include "base/util/defer.h"
 
 namespace varve {
@@ -186,11 +185,7 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  while (state.context.run_one() > 0) {
-    while (trial_polls() && !state.context.stopped()) {
-      if (state.context.poll() == 0 && trial(9) == 0) sched_yield();
-    }
-  }
+  state.context.run();
   if (failure) std::rethrow_exception(failure);
 }
 

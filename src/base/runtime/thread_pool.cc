@@ -3,8 +3,6 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include "base/runtime/trial.h"
-
 namespace varve {
 namespace {
 
@@ -71,11 +69,6 @@ void ThreadPool::work(Idler& self) {
     if (jobs_.empty()) {
       self.is_wanted = false;
       idle_.push_back(&self);
-      if (trial_polls()) {
-        lock.unlock();
-        while (trial_polls() && !std::atomic_ref(self.is_wanted)) sched_yield();
-        lock.lock();
-      }
       self.wanted.wait(lock, [&] { return stopping_ || self.is_wanted; });
       if (self.is_wanted) --waking_;
       continue;

@@ -14,9 +14,7 @@
 #include "base/io/writers.h"
 #include "base/runtime/background.h"
 #include "base/runtime/scope.h"
-#include "base/runtime/trial.h"
 #include "host/splitter/durable_editor.h"
-#include "host/splitter/loop_writer.h"
 #include "host/splitter/tracer.h"
 
 namespace varve::splitter {
@@ -94,12 +92,8 @@ class OpenPrimary : public nbd::Source {
   }
 
   void apply(const EditBatch& batch) {
-    for (const Edit& edit : batch.edits) {
-      if (trial(12) != 0) checksum(scan({edit.record.offset, edit.record.length}));
-    }
     editor_.make(batch.edits, size_);
     batch.line->note_durable(batch.place);
-    trial_poll(2);
   }
 
   void sync() { editor_.sync(); }
@@ -229,11 +223,6 @@ class ThreadedPrimary : public FilePrimary {
   }
 
   Task<> apply(EditBatch batch) override {
-    if (trial(3) != 0) {
-      static auto* const writer = new LoopWriter;
-      ::fcntl(open_->file()->number(), F_SETFL, O_DIRECT);
-      return writer->write(open_->file()->number(), std::move(batch));
-    }
     return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(batch); });
   }
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/runtime/trial.h"
 #include "host/splitter/slot.h"
 
 namespace varve::splitter {
@@ -66,7 +65,6 @@ void Tally::record(SharedCount count) {
 }
 
 Task<> Tally::hurry(Duration patience) {
-  if (trial(5) != 0) co_return;
   const uint64_t wanted = hurried_ = recorded_;
   changed_.notify();
   for (const Instant end = now() + patience; tried_ < wanted && now() < end;)

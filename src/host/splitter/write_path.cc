@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "base/runtime/trial.h"
-#include "host/splitter/intent_file.h"
-
 namespace varve::splitter {
 namespace {
 
@@ -74,8 +71,6 @@ void WritePath::enqueue(Change change) {
   const Edit& edit = change.edit;
   for (Watch* watch : watches_) watch->add(edit.record);
   change.arrived = now();
-  trial_poll(0);
-  if (trial(10) == 1) IntentFile::of(this).want(submitted_ + 1);
   if (log_ != nullptr) append(change, queue_.all());
   if (alone_) {
     change.state = State::kAlone;
@@ -209,8 +204,6 @@ Task<> WritePath::keep_applying() {
     std::exception_ptr failure;
     try {
       if (ledger_.note().recheck) co_await sum_uncompared(count);
-      if (trial(10) == 1 || trial(10) == 2) co_await IntentFile::of(this).sync(ended_ + flying_ + count);
-      if (trial(10) == 3) IntentFile::of(this).want(ended_ + flying_ + count);
       co_await prepare_for(count);
     } catch (const Error&) {
       failure = std::current_exception();
@@ -220,7 +213,7 @@ Task<> WritePath::keep_applying() {
 }
 
 size_t WritePath::size_of_next_batch() const {
-  if (flights_.size() >= (trial(6) != 0 ? trial(6) : kMostBatches)) return 0;
+  if (flights_.size() >= kMostBatches) return 0;
   const auto flying = queue_.all().first(flying_);
   size_t count = 0;
   for (size_t bytes = 0; const Change& change : queue_.all().subspan(flying_)) {
@@ -271,7 +264,7 @@ void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
   std::vector<nbd::Ticket> tickets;
   for (Change& change : changes) {
     flight.edits.push_back(change.edit);
-    if (!change.awaits_end && trial(10) != 3 && trial(11) != 1) tickets.push_back(std::move(change.ticket));
+    if (!change.awaits_end) tickets.push_back(std::move(change.ticket));
   }
   flying_ += count;
   sentry_.before_edits(flight.edits);
@@ -329,19 +322,7 @@ void WritePath::end_batch(const std::optional<Error>& error) {
   for (size_t i = 0; i < count; ++i) tickets.push_back(queue_.take_front().ticket);
   flying_ -= count;
   ended_ += count;
-  const auto answer_after = [](Task<> step, std::vector<nbd::Ticket> held) -> Task<> {
-    co_await step;
-    answer_all(held, nullptr);
-  };
-  if (trial(10) == 3) {
-    applier_.spawn(answer_after(IntentFile::of(this).sync(ended_), std::exchange(tickets, {})));
-  } else if (trial(11) == 1) {
-    const Checked told{.noted = ledger_.noted(), .acknowledged = take_report()};
-    const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(told)));
-    relay_.spawn(answer_after(log_->wait_until_saved(check), std::exchange(tickets, {})));
-  }
   answer_all(tickets, error ? &*error : nullptr);
-  if (trial(11) == 2) on_much_acknowledged();
   advanced_.notify();
   ready_.notify();
   if (unreported_bytes_ >= kReportAfterBytes) on_much_acknowledged();

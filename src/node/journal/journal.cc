@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "base/runtime/scope.h"
-#include "base/runtime/trial.h"
 #include "base/util/defer.h"
 #include "node/journal/compactor.h"
 #include "node/journal/entry_queue.h"
@@ -229,8 +228,7 @@ class DiskJournal : public Journal {
     if (writing_.size() >= kMaxBatchesInFlight) return false;
     if (queue_.has_large() && large_bytes_writing() < kLargeBytesInFlight) return true;
     const size_t small_batches = std::ranges::count(writing_, 0, &Batch::large_bytes);
-    return queue_.small_bytes() >=
-           (small_batches < (trial(8) != 0 ? trial(8) : kSmallBatchesInFlight) ? 1 : kSmallBatchSize);
+    return queue_.small_bytes() >= (small_batches < kSmallBatchesInFlight ? 1 : kSmallBatchSize);
   }
 
   uint64_t large_bytes_writing() const {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/runtime/trial.h"
 #include "base/util/defer.h"
 
 namespace varve::journal {
@@ -21,7 +20,7 @@ void Primer::drop(const Segment& segment) {
 }
 
 Task<Duration> Primer::step() {
-  if (trial(7) == 1 || (trial(7) == 0 && written_.rate() > kCalmRate)) co_return kRestWhenBusy;
+  if (written_.rate() > kCalmRate) co_return kRestWhenBusy;
   Part& rest = unprimed_.front();
   priming_ = {rest.segment, rest.begin, std::min(rest.begin + kStep, rest.end)};
   rest.begin = priming_.end;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/runtime/trial.h"
 #include "node/log/successors.h"
 
 namespace varve {
@@ -90,8 +89,7 @@ void Copies::receive(WireLink& link, const WireFrame& frame, std::span<Record> r
     return live.leader.refuse(error);  // Its newest channel may have sent some of those.
   }
   for (size_t i = 0; i < fitting; ++i) live.arriving.take_ready();
-  if (trial(4) != 0) live.synced = live.end();
-  if (trial(4) != 0 || is_asked || !live.arriving.ready().empty()) answer(live);
+  if (is_asked || !live.arriving.ready().empty()) answer(live);
 }
 
 void Copies::append(const AppendFrame& head, std::span<const Record> records) {
@@ -123,7 +121,6 @@ void Copies::note_synced(StreamId stream, Position through) {
   const auto found = live_.find(stream);
   if (found == live_.end() || through > found->second.end()) return;
   Live& live = found->second;
-  if (!live.own_leader && through <= live.synced) return;
   live.synced = through;
   live.own_leader ? live.own_leader({through, live.hash_at(through)}) : answer(live);
 }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/runtime/trial.h"
 #include "clients/net/role.h"
 
 namespace varve {
@@ -17,7 +16,6 @@ void FrameServer::serve(std::shared_ptr<WireLink> link) {
 
 void FrameServer::on_frame(WireLink& link, const Bytes& bytes) {
   const WireFrame frame = parse_frame(bytes, records_);
-  if (!records_.empty()) trial_poll(1);
   const Identity& sender = link.peer();
   try {
     if (const auto* writes = std::get_if<WritesFrame>(&frame.body);
