@@ -78,3 +78,10 @@ Its scenarios stay. `Blackout.AMomentWithAHoleIsNeverExactWhateverBecomesOfTheLo
 Taking it back was right, since the wait broke a promise. But that does not make the rest a limit, and it stays open.
 The two histories differ on the host before the power cut. A splitter that synced each write's number to its state directory before it wrote the primary would see the loss at its start, with no read and no store.
 That costs a sync on the write path, and breaks no promise. Only a state directory that has failed or lied as well would be left.
+
+## Closed while the state directory keeps its syncs
+
+The host now syncs each write's range beside the log's round trip, and a start follows the primary in those that the log lacks: see [write intents](../write-intents.md). `Blackout.ALostWriteLeavesNoHoleIfTheStateDirectoryKeptItsSyncs` loses the trace afterwards in three ways.
+
+What is left needs every journal's disk to drop synced writes, and the state directory to do the same, or to have failed or hung, in one power cut. Journals, etcd, store and state directory are then those of an honest power cut a moment earlier.
+Only the primary differs, at an unknown place, so only [a whole read before serving](#the-design-that-lost-compare-before-serving) could tell. `KnownIssue.OverwrittenLostWriteLeavesAHole` shows that case.

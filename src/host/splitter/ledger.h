@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/runtime/scope.h"
+#include "host/splitter/intents.h"
 #include "host/splitter/note_file.h"
 #include "host/splitter/overwritten.h"
 #include "host/splitter/tally.h"
@@ -28,6 +29,7 @@ class Ledger {
   bool has_saved(uint64_t version) const { return saved_ >= version; }
 
   Tally& tally() { return tally_; }
+  Intents& intents() { return intents_; }
   Overwritten& overwritten() { return overwritten_; }
 
   // Any later load() gives at least this `acknowledged`, unless the state directory goes back in time.
@@ -60,6 +62,7 @@ class Ledger {
   size_t volumes_;
   Note note_;
   Tally tally_;
+  Intents intents_;
   Overwritten overwritten_{disk_, file_ + ".overwritten"};
   DirtyMap dirty_;
   DirtyMap coarse_;  // Covers dirty_.

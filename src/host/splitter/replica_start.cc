@@ -3,6 +3,21 @@
 #include "host/splitter/replica.h"
 
 namespace varve::splitter {
+namespace {
+
+// Following the primary erases the trace of a lost write, as overwriting it does.
+Task<> keep_for_recheck(Replica& replica, Position at, std::span<const Range> ranges, RangeSet left_out) {
+  if (replica.ledger.dirty().any() || replica.ledger.note().ahead) co_return;  // History differs anyway.
+  std::vector<Overwritten::Sum> wanted;
+  for (const Range& range : ranges) {
+    for (const Range& part : left_out.gaps_in(range)) wanted.push_back({at, part});
+    left_out.add(range);
+  }
+  // Without them the moments stay unproven.
+  co_await deliver(replica.ledger.overwritten().add(replica.primary, std::move(wanted)), Promise<>());
+}
+
+}  // namespace
 
 Task<> Replica::open() {
   co_await primary.wait_until_open();
@@ -55,7 +70,7 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
     distrust({"the log has lost count of its last writes"});
     co_return {};
   }
-  const std::vector<Range> ranges = logged.ranges_after(acknowledged);
+  std::vector<Range> ranges = logged.ranges_after(acknowledged);
   RangeSet in_doubt;
   for (const Range& range : ranges) in_doubt.add(range);
   const Verdict verdict = co_await proof_.judge(primary, ledger.dirty(), view, in_doubt);
@@ -63,6 +78,11 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
   date_outside_change(view);
   if (auto& change = note.outside_change; verdict.objection && change)
     change->unseen_since = std::min(change->unseen_since.value_or(Timestamp::max()), proof_.pages_read_at());
+  if (note.recheck) {
+    const std::vector<Range> ahead = ledger.intents().left_beyond(view.state.last_write);
+    co_await keep_for_recheck(*this, view.position, ahead, std::move(in_doubt));
+    ranges.insert(ranges.begin(), ahead.begin(), ahead.end());
+  }
   co_return ranges;
 }
 

@@ -82,6 +82,8 @@ void WritePath::enqueue(Change change) {
 
 void WritePath::append(Change& change, std::span<const Change> earlier) {
   change.write = log_->append(change.edit.record);
+  const bool is_resize = change.edit.record.kind == RecordKind::kResize;  // A start compares sizes anyway.
+  change.intent = ledger_.intents().add(change.write, is_resize ? Range{} : changed_by(change.edit.record));
   const Note& note = ledger_.note();
   // In a gap history differs anyway.
   if (!note.recheck || ledger_.dirty().any() || !note.added_data.empty()) return baseline_.reset();
@@ -109,6 +111,8 @@ void WritePath::log_to(Attachment& log) {
   ++period_;
   period_begins_after_ = ended_;
   baseline_.reset();
+  session_ = ledger_.note().sessions.back();
+  ledger_.intents().begin(session_);
   for (Change& change : queue_.all()) {
     if (change.state == State::kUnsaved) {
       append(change, {queue_.all().data(), &change});
@@ -119,7 +123,6 @@ void WritePath::log_to(Attachment& log) {
   }
   period_begins_at_ = {log.progress().position, log.progress().saved};
   if (ended_ >= period_begins_after_) applied_ = *std::exchange(period_begins_at_, {});
-  session_ = ledger_.note().sessions.back();
   forget_counts();
   // A start may have marked the ranges of earlier writes dirty, in place of sending them.
   held_until_ = ledger_.begin_save();
@@ -242,8 +245,10 @@ Task<> WritePath::sum_uncompared(size_t count) {
   }
 }
 
-// Whatever the primary gets that is in no log, the state directory must know beforehand.
+// Whatever the primary gets that a log lacks or may lose, the state directory must know beforehand.
 Task<> WritePath::prepare_for(size_t count) {
+  if (const uint64_t intent = queue_.all()[flying_ + count - 1].intent; ledger_.intents().is_due(intent))
+    co_await ledger_.intents().wait_for(intent);
   bool any_alone = false;
   for (const Change& change : queue_.all().subspan(flying_, count)) {
     if (change.state != State::kAlone || passes_through_) continue;
@@ -353,6 +358,7 @@ void WritePath::note_applied(std::span<const Change> changes, bool were_made) {
   const Change& last = changes.back();
   if (last.state == State::kAlone || last.write == WriteId{}) return;
   applied_.write = last.write;
+  ledger_.intents().note_acknowledged(last.write);
   const Record& record = last.edit.record;
   newest_page_ = were_made && record.kind != RecordKind::kResize ? page_of(record, 0) : Page{};
   for (const Change& change : changes)

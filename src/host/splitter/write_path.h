@@ -114,6 +114,7 @@ class WritePath {
     WriteId write;  // In the current log, if it is there.
     nbd::Ticket ticket;
     bool awaits_end = false;
+    uint64_t intent = 0;
     std::vector<Overwritten::Sum> uncompared;  // What it overwrites, and a recheck has yet to compare.
   };
 

@@ -252,6 +252,45 @@ TEST(Blackout, AMomentIsNotExactWhileAnotherVolumeHasYetToFindItsLoss) {
   });
 }
 
+// The journals lose the last one, two or many writes, which came one at a time or together, or after a run.
+TEST(Blackout, ALostWriteLeavesNoHoleIfTheStateDirectoryKeptItsSyncs) {
+  struct Shape {
+    size_t lost = 1;
+    size_t at_once = 1;
+    size_t run = 0;
+  };
+  for (const Shape& shape : {Shape{}, Shape{2}, Shape{40, 40}, Shape{3, 1, 12}}) {
+    for (const Sequel sequel : {Sequel::kHostLost, Sequel::kStateLost, Sequel::kOverwrittenUnnoted}) {
+      SCOPED_TRACE(fmt::format("{} writes, sequel {}", shape.lost, static_cast<int>(sequel)));
+      const auto body = [&](Estate& estate) -> Task<> {
+        Site site(estate);
+        co_await site.begin();
+        co_await site.write(kFirst);
+        co_await estate.ship();
+        co_await site.write(kSecond);
+        for (size_t i = 0; i < shape.run; ++i) co_await site.write({kFirst.offset + (100 * i), 100});
+        site.copy_disks();
+        co_await parallel_for(shape.lost, shape.at_once, [&](size_t i) -> Task<> {
+          co_await site.write({kFirst.offset + 5000 + (10 * i), 3});
+        });
+        estate.store.faults().down = true;
+        co_await site.black_out();
+        co_await site.write(kSecond);
+        const Timestamp moment = co_await Estate::moment();
+        const Bytes held = site.host.primary->content();
+        co_await sleep_for(5s);
+        co_await erase_the_trace(site, sequel);
+        estate.store.faults().down = false;
+        co_await sleep_for(3min);
+        if (co_await failure_of(estate.restore(moment)) == ErrorCode::kInGap) co_return;
+        EXPECT_TRUE(co_await estate.restore(moment) == held) << "the disk never held that";
+      };
+      simulate(body, {}, 2);
+    }
+  }
+}
+
+// The state directory drops what it had synced, too.
 TEST(KnownIssue, OverwrittenLostWriteLeavesAHole) {
   for (const Sequel sequel :
        {Sequel::kHostLost, Sequel::kStateLost, Sequel::kCopied, Sequel::kOverwrittenUnnoted}) {
