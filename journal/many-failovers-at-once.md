@@ -36,3 +36,8 @@ Three nodes, 300 groups and 30 hosts, which is about as many for each node. All 
 The first was our guess, since half of a recovery's reads are of one key, its last leader's notes. It gained nothing, and is in the commit "Let readers of one key of etcd share a request". The second is kept, and costs up to 5 s of lag.
 
 With 1,000 groups and both, the last epoch opened about 9 s after the kill, against 12 s with neither. **The target of 5 s is missed on ten shared cores.** Nodes with cores of their own were not tried.
+
+## Found on the way
+
+A leader that had just restarted opened an epoch, and its follower deposed it at once, by a ping that had been refused a moment earlier. A node that opens an epoch now counts as alive.
+`StoreClock.IsHeardBeforeATimeThatTheHostsDisputeIsServed` met it by chance. A test that restarted two nodes at random moments did not, in 40 seeds, and was not kept.

@@ -153,12 +153,14 @@ class RunningLogService : public LogService {
   void serve_peers(RpcServer& server) {
     serve_copies<SealRequest, IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest,
                  TrimRequest>(server);
-    server.handle<OpenRequest>({Role::kNode}, [this](Identity, OpenRequest request) -> Task<OpenReply> {
-      const StreamId stream = request.stream;
-      const OpenReply reply = co_await context_.copies.handle(std::move(request));
-      supervisor_.expect_epoch(stream);
-      co_return reply;
-    });
+    server.handle<OpenRequest>({Role::kNode},
+                               [this](Identity caller, OpenRequest request) -> Task<OpenReply> {
+                                 const StreamId stream = request.stream;
+                                 context_.peers.note_alive(caller.name);
+                                 const OpenReply reply = co_await context_.copies.handle(std::move(request));
+                                 supervisor_.expect_epoch(stream);
+                                 co_return reply;
+                               });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });

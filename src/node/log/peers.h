@@ -24,6 +24,9 @@ class Peers {
   // under half of that.
   bool is_down(const NodeName& node) const;
 
+  // It has just opened an epoch here. If it has restarted since the last ping, that epoch must not fail over.
+  void note_alive(const NodeName& node) { peers_[node].failure.reset(); }
+
   // Down, or owing an answer for longer than a ping may usually take.
   bool is_silent(const NodeName& node) const;
 
