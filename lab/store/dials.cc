@@ -54,7 +54,8 @@ nlohmann::json describe_store_options(const StoreDials& dials) {
           {"errors", dials.errors.load()},
           {"quirks", dials.quirks.load()},
           {"list_delay", format_duration(dials.list_delay)},
-          {"forbid_list", dials.forbid_list.load()}};
+          {"forbid_list", dials.forbid_list.load()},
+          {"part_copies", dials.part_copies.load()}};
 }
 
 void StoreOptions::add_to(CLI::App& command) {
@@ -71,6 +72,8 @@ void StoreOptions::add_to(CLI::App& command) {
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--store-forbid-list", forbid_list_,
                      "Refuse listings, and answer 403 for missing keys [false]");
+  command.add_option("--store-part-copies", part_copies_,
+                     "Have UploadPartCopy, which some stores lack [true]");
 }
 
 void StoreOptions::apply_to(StoreDials& dials) const {
@@ -83,6 +86,7 @@ void StoreOptions::apply_to(StoreDials& dials) const {
   if (quirks_) dials.quirks = *quirks_;
   if (list_delay_) dials.list_delay = *list_delay_;
   if (forbid_list_) dials.forbid_list = *forbid_list_;
+  if (part_copies_) dials.part_copies = *part_copies_;
 }
 
 }  // namespace varve::lab

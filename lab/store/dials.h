@@ -21,6 +21,7 @@ struct StoreDials {
   std::atomic<double> quirks{0};
   std::atomic<std::chrono::nanoseconds> list_delay{std::chrono::seconds(30)};
   std::atomic<bool> forbid_list{false};
+  std::atomic<bool> part_copies{true};
 
   // The bytes of bodies, those of failed requests included.
   std::atomic<uint64_t> uploaded_bytes{0};
@@ -47,6 +48,7 @@ class StoreOptions {
   std::optional<double> quirks_;
   std::optional<std::chrono::nanoseconds> list_delay_;
   std::optional<bool> forbid_list_;
+  std::optional<bool> part_copies_;
 };
 
 }  // namespace varve::lab

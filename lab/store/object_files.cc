@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
@@ -23,6 +24,7 @@ using boost::beast::file_mode;
 constexpr std::string_view kObjectMark = "+object";
 constexpr std::string_view kContinuedMark = "+more/";  // A name too long for one folder goes on in the next.
 constexpr std::string_view kFolderMark = "+folder/";   // After a name that no folder may have, such as "..".
+constexpr std::string_view kAttributes = "user.";
 constexpr size_t kLongestName = 200;
 
 std::string key_to_path(std::string_view key) {
@@ -104,6 +106,26 @@ void Draft::append(OpenObject& object) {
   while (const size_t size = object.file.read(piece.data(), piece.size(), error))
     append({piece.data(), size});
   if (error) fail_on_disk(error);
+}
+
+void Draft::set_metadata(const std::string& header, std::string_view value) {
+  fsetxattr(file_.native_handle(), (std::string(kAttributes) + header).c_str(), value.data(), value.size(),
+            0);
+}
+
+std::map<std::string, std::string> OpenObject::metadata() const {
+  std::map<std::string, std::string> headers;
+  std::array<char, 2048> names{};  // S3's limit for all of an object's metadata.
+  std::array<char, 2048> value{};
+  const ssize_t end = flistxattr(file.native_handle(), names.data(), names.size());
+  for (ssize_t at = 0; at < end;) {
+    const std::string name = &names.at(at);
+    at += std::ssize(name) + 1;
+    const ssize_t size = fgetxattr(file.native_handle(), name.c_str(), value.data(), value.size());
+    if (size >= 0 && name.starts_with(kAttributes))
+      headers[name.substr(kAttributes.size())].assign(value.data(), size);
+  }
+  return headers;
 }
 
 ObjectInfo Draft::publish_as(const fs::path& target) {

@@ -24,6 +24,9 @@ using Listing = std::map<std::string, ObjectInfo>;
 struct OpenObject {
   boost::beast::file file;
   ObjectInfo info;
+
+  // Its x-amz-meta headers.
+  std::map<std::string, std::string> metadata() const;
 };
 
 // A file on its way in. It vanishes unless it is published.
@@ -36,6 +39,8 @@ class Draft {
 
   void append(std::string_view bytes);
   void append(OpenObject& object);
+  // As an extended attribute. A file system that has none drops it.
+  void set_metadata(const std::string& header, std::string_view value);
   // Atomic and durable.
   ObjectInfo publish_as(const std::filesystem::path& target);
 

@@ -1,5 +1,6 @@
 #include "lab/store/operations.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
 #include <regex>
 
@@ -50,6 +51,7 @@ void get_object(const Operation& operation) {
                      {"Accept-Ranges", "bytes"},
                      {"Content-Type", "application/octet-stream"},
                      {"Last-Modified", http_date(info.modified)}};
+  headers.merge(object->metadata());
   if (const auto range = parse_range(exchange.headers()["range"], info.size)) {
     headers["Content-Range"] =
         fmt::format("bytes {}-{}/{}", range->offset, range->offset + range->length - 1, info.size);
@@ -63,6 +65,10 @@ void put_object(const Operation& operation) {
   Exchange& exchange = operation.exchange;
   Draft draft = operation.files.new_draft();
   exchange.read_body([&](std::string_view piece) { draft.append(piece); });
+  for (const auto& field : exchange.headers()) {
+    const std::string name = boost::to_lower_copy(std::string(field.name_string()));
+    if (name.starts_with("x-amz-meta-")) draft.set_metadata(name, field.value());
+  }
   exchange.reply(200, {{"ETag", operation.index.put(exchange.bucket(), exchange.key(), draft).etag}});
 }
 
@@ -129,7 +135,8 @@ void perform_on_bucket(const Operation& operation) {
 void perform_on_object(const Operation& operation) {
   Exchange& exchange = operation.exchange;
   const std::string_view method = exchange.method();
-  if (exchange.headers().count("x-amz-copy-source") != 0) refuse_as_not_implemented();
+  const bool may_copy = operation.dials.part_copies && exchange.query().contains("uploadId");
+  if (exchange.headers().count("x-amz-copy-source") != 0 && !may_copy) refuse_as_not_implemented();
   if (exchange.query().contains("uploadId")) return continue_multipart_upload(operation);
   if (method == "POST" && exchange.query().contains("uploads")) return create_multipart_upload(operation);
   if (exchange.query().size() > exchange.query().count("x-id")) refuse_as_not_implemented();

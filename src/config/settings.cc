@@ -168,6 +168,8 @@ const std::vector<Setting>& all_settings() {
       setting<Text, kStore, kS3, &S3Options::credential_process>("store.credential_process",
                                                                  "A command that prints the store's keys"),
       setting<Switch, kStore, kS3, &S3Options::virtual_host>("store.virtual_host", "Use BUCKET.HOST"),
+      setting<Switch, kStore, kS3, &S3Options::verify_in_place>("store.verify_in_place",
+                                                                "Trust the store to read packs back itself"),
       setting<LockPeriod, kStore, kS3, &S3Options::lock>(
           "store.lock", "The period of Object Lock, if not the bucket's default"),
       setting<SecretKey, kStore, &StoreConfig::encryption_key>("store.encryption_key", "Encrypts the bucket"),

@@ -115,6 +115,20 @@ class S3ListingTest : public S3ServiceTest {
   S3ListingTest() { quirks_ = "0"; }
 };
 
+TEST_P(S3ListingTest, VerifiesInPlaceOnlyWhatAPlainUploadHasStored) {
+  loop_.run([&]() -> Task<> {
+    std::vector<std::string> keys = {"absent", "without our note"};
+    co_await store_->put_once(keys[1], noise(10));
+    std::vector<ListedObject> ours;
+    for (size_t size = 100'000; size < 100'040; ++size) {
+      ours.push_back({keys.emplace_back(fmt::format("packs/{} &é", size)), size});
+      co_await store_->put(keys.back(), {noise(size)}, kData);
+    }
+    EXPECT_THAT(co_await store_->verify_in_place(keys), testing::UnorderedElementsAreArray(ours));
+    EXPECT_LT(store_->traffic().downloaded_bytes, 100'000U);
+  });
+}
+
 TEST_P(S3ListingTest, ListsAndRemovesMoreThanOnePage) {
   loop_.run([&]() -> Task<> {
     std::vector<std::string> keys(1100);

@@ -107,6 +107,7 @@ Estate::Estate(uint64_t seed) : world(seed) {
   kv.faults().most = 2 * plan.latency;
   store.faults().most = spread(world, 10ms, 300ms);
   store.faults().list_delay = world.chance(0.5) ? 30s : 0s;
+  store.faults().verifies_in_place = world.chance(0.5);
   store.faults().late = 20s;
   for (const GroupInfo& group : plan.groups) {
     if (group.policy.on_overload == OverloadPolicy::kGap) excuses.gap_groups.insert(group.name);

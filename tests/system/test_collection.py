@@ -229,8 +229,7 @@ def test_collection_runs_by_itself_and_an_idle_group_moves_on_in_the_store(make_
     host = lab.protect("g/v", "idle/v", size=2 * MiB)
     overwrite(lab, host, "g", "20MiB", volumes="g/")
     moment = Point.at("idle", time.time_ns())
-    # One may run amid the writes, so it can take two. Each waits for a listing that is 30 s late.
-    wait_until(lambda: pack_bytes(lab) < 3 * MiB, "a collection", 120)
+    wait_until(lambda: pack_bytes(lab) < 3 * MiB, "a collection", 60)
     wait_until(lambda: lab.try_restore(moment, lab.fresh_path("to"), True).returncode == 0, "a commit", 60)
     assert lab.group("idle")["lag_seconds"] == 0
 

@@ -82,9 +82,10 @@ struct SimStore::Server {
     unlisted.push_back(
         {world.now(), key, objects.contains(key) ? std::optional(objects[key]) : std::nullopt});
     if (content) {
-      objects[key] = *content;
+      objects[key] = uploaded[key] = *content;
     } else {
       objects.erase(key);
+      uploaded.erase(key);
     }
   }
 
@@ -130,6 +131,7 @@ struct SimStore::Server {
   Observer observer;
   std::set<std::string> cuts;
   std::map<std::string, Bytes> objects;
+  std::map<std::string, Bytes> uploaded;  // The same, before any tampering.
   std::deque<Change> unlisted;
   Wire uplink{world, faults.bytes_per_second};
   Wire downlink{world, faults.bytes_per_second};
@@ -187,6 +189,20 @@ class SimStore::Client : public ObjectStore {
     }
     co_await sleep_for(server().latency() / 2);
     co_return listing;
+  }
+
+  Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override {
+    std::vector<ListedObject> sound;
+    if (!server().faults.verifies_in_place) co_return sound;
+    co_await server().begin_read(machine_);
+    for (const std::string& key : keys) {
+      const auto object = server().objects.find(key);
+      if (object != server().objects.end() && !server().faults.archived.contains(key) &&
+          server().uploaded.contains(key) && server().uploaded.at(key) == object->second)
+        sound.push_back({key, object->second.size()});
+    }
+    co_await sleep_for(server().latency() / 2);
+    co_return sound;
   }
 
  private:

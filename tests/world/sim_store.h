@@ -22,7 +22,8 @@ struct StoreFaults {
   Duration late = 60s;    // ...up to this much later.
   double duplicates = 0;  // The share of good puts and removes that land once more, as late as that.
   std::set<std::string> archived;  // Keys that it refuses to send while it has them.
-  Duration list_delay{};           // Listings miss the puts and removes of this long ago.
+  bool verifies_in_place = false;
+  Duration list_delay{};  // Listings miss the puts and removes of this long ago.
 };
 
 struct StoreCounters {

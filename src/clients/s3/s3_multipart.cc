@@ -1,10 +1,43 @@
 // What multipart uploads can do that plain ones cannot. No object is large enough to need them for its size.
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
+#include <spdlog/spdlog.h>
+
+#include "base/runtime/scope.h"
+#include "base/util/units.h"
 #include "clients/s3/s3_session.h"
 #include "clients/s3/s3_xml.h"
 #include "clients/s3/signature.h"
 
 namespace varve {
 namespace {
+
+constexpr const char* kScratchKey = "doctor/verify";  // Its uploads are never completed.
+constexpr size_t kCopiesAtOnce = 32;
+constexpr Duration kUploadIsLeftAfter = 30min;
+constexpr Duration kAskAgainAfter = 1h;
+
+S3Call abortion_of_upload(std::string key, std::string id) {
+  return {.method = "DELETE",
+          .key = std::move(key),
+          .query = {{"uploadId", std::move(id)}},
+          .expected_errors = {"NoSuchUpload"},
+          .answer = S3Call::Answer::kEmpty};
+}
+
+// A SHA-256 in base64, in hexadecimal. Empty if it is not one.
+std::string sha256_in_hex(std::string_view base64) {
+  std::array<uint8_t, 33> bytes{};  // With the padding.
+  if (base64.size() != 44 ||
+      EVP_DecodeBlock(bytes.data(), reinterpret_cast<const uint8_t*>(base64.data()), 44) < 0)
+    return "";
+  return fmt::format("{:02x}", fmt::join(std::span(bytes).first(32), ""));
+}
+
+std::string unquoted(std::string etag) {
+  std::erase(etag, '"');
+  return etag;
+}
 
 S3Call creation_of_upload(std::string key, std::string& id) {
   return {.method = "POST",
@@ -66,6 +99,102 @@ Task<> S3Store::put_once(std::string key, Bytes content) {
   // An upload is also unknown once it has been completed by a try whose answer was lost.
   if (!is_complete && !co_await get(key, Urgency::kMetadata))
     throw Error(ErrorCode::kUnavailable, "the store has forgotten the upload of {}", key);
+}
+
+// The part of an upload whose process has died is billed until it is aborted. Keys that may not list or abort
+// uploads must not copy anything, so this tries both.
+Task<> S3Store::abort_left_uploads() {
+  const std::string key = session_->prefix() + kScratchKey;
+  std::vector<std::string> ids(1);
+  co_await session_->call(
+      {.query = {{"prefix", key}, {"uploads", ""}},
+       .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+         pugi::xml_document document;
+         for (const pugi::xml_node upload :
+              parse_xml(document, response, "ListMultipartUploadsResult").children("Upload")) {
+           if (upload.child_value("Key") == key &&
+               parse_time(upload.child_value("Initiated")) + kUploadIsLeftAfter < time())
+             ids.emplace_back(upload.child_value("UploadId"));
+         }
+       }});
+  co_await session_->call(creation_of_upload(key, ids.front()));
+  for (const std::string& id : ids) co_await session_->call(abortion_of_upload(key, id));
+}
+
+// To copy an object into a part, the store must read it, and it answers with the digest of what it read.
+// Returns the object's size if that is the digest that it was uploaded with.
+Task<std::optional<uint64_t>> S3Store::verify_by_copy(std::string key, std::string upload) {
+  HttpResponse object;
+  co_await session_->call(
+      {.key = session_->prefix() + key,
+       .headers = {{"range", "bytes=0-0"}},
+       .urgency = Urgency::kData,
+       .expected_errors = {"NoSuchKey", "InvalidRange", "InvalidObjectState"},
+       .answer = S3Call::Answer::kObject,
+       .accept = [&](const HttpResponse& response, const std::string& /*error*/) { object = response; }});
+  // An object that another program has put in its place has an ETag that fits, but not our note.
+  const std::string note = object.header(kDigestHeader);
+  const std::string name = ":" + uri_encode(key, "/");
+  if (!note.ends_with(name)) co_return std::nullopt;
+  const std::string range = object.header("content-range");
+  const uint64_t size = std::strtoull(range.c_str() + (range.find('/') + 1), nullptr, 10);
+
+  bool is_sound = false;
+  S3Call copy{.method = "PUT",
+              .key = session_->prefix() + kScratchKey,
+              .query = {{"partNumber", "1"}, {"uploadId", upload}},
+              .urgency = Urgency::kData,
+              .expected_errors = {"NoSuchKey", "NoSuchUpload"}};
+  copy.headers["x-amz-copy-source"] =
+      fmt::format("/{}/{}", session_->bucket(), uri_encode(session_->prefix() + key, "/"));
+  // Without a range, some stores repeat a checksum that they have on record. S3 takes none of a small object.
+  if (size > 5 * kMiB) copy.headers["x-amz-copy-source-range"] = fmt::format("bytes=0-{}", size - 1);
+  copy.accept = [&](const HttpResponse& response, const std::string& error) {
+    if (!error.empty()) return;
+    pugi::xml_document document;
+    const pugi::xml_node part = parse_xml(document, response, "CopyPartResult");
+    const std::string etag = unquoted(part.child_value("ETag"));
+    const std::string sha256 = part.child_value("ChecksumSHA256");
+    is_sound = sha256.empty() ? !etag.empty() && etag == unquoted(object.header("etag"))
+                              : note == sha256_in_hex(sha256) + name;
+  };
+  co_await session_->call(std::move(copy));
+  co_return is_sound ? std::optional(size) : std::nullopt;
+}
+
+Task<std::vector<ListedObject>> S3Store::verify_in_place(std::vector<std::string> keys) {
+  std::vector<ListedObject> sound;
+  if (keys.empty() || !session_->may_verify_in_place() || now() < verifies_from_) co_return sound;
+  const std::string scratch = session_->prefix() + kScratchKey;
+  const bool with_sha256 = copies_with_sha256_;
+  try {
+    if (now() >= tidies_from_) {
+      co_await abort_left_uploads();
+      tidies_from_ = now() + kUploadIsLeftAfter;
+    }
+    std::string upload;
+    S3Call creation = creation_of_upload(scratch, upload);
+    if (with_sha256) creation.headers["x-amz-checksum-algorithm"] = "SHA256";
+    co_await session_->call(std::move(creation));
+    const Promise<> copied;
+    co_await deliver(parallel_for(keys.size(), kCopiesAtOnce,
+                                  [&](size_t index) -> Task<> {
+                                    if (const auto size = co_await verify_by_copy(keys[index], upload))
+                                      sound.push_back({keys[index], *size});
+                                  }),
+                     copied);
+    co_await session_->call(abortion_of_upload(scratch, upload));
+    co_await copied.get();
+    co_return sound;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kFailed || !with_sha256) {
+      spdlog::info("the store does not verify objects itself, so they are downloaded: {}", error.what());
+      if (error.code() != ErrorCode::kUnavailable) verifies_from_ = now() + kAskAgainAfter;
+      co_return sound;
+    }
+  }
+  copies_with_sha256_ = false;  // MinIO refuses that. Its ETags are MD5 sums.
+  co_return co_await verify_in_place(std::move(keys));
 }
 
 }  // namespace varve

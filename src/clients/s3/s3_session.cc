@@ -260,6 +260,10 @@ Task<> S3Store::Session::call(S3Call call) {
   if (!call.body.empty()) room = co_await upload_bytes_.at(lane).acquire(size_of(call.body));
   const auto slot = co_await lanes_.at(lane).acquire();
   call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
+  if (call.is_new_version && call.answer == S3Call::Answer::kStored) {
+    call.headers[kDigestHeader] =
+        call.headers["x-amz-content-sha256"] + ":" + uri_encode(call.key.substr(prefix_.size()), "/");
+  }
   std::optional<Instant> deadline;
   unsigned stalls = 0;
   for (unsigned failures = 0;; ++failures) {

@@ -35,6 +35,9 @@ struct S3Call {
 // The kind of Error for one of S3's error codes. kUnavailable is worth a retry.
 ErrorCode classify_s3_error(int status, std::string_view code);
 
+// Each plain upload notes its SHA-256 and its key here, for verify_in_place().
+constexpr const char* kDigestHeader = "x-amz-meta-varve";
+
 // As S3 spells them. A date is rounded up to a second.
 inline std::string lock_mode(bool is_governance) { return is_governance ? "GOVERNANCE" : "COMPLIANCE"; }
 std::string lock_date(Timestamp until);
@@ -52,6 +55,7 @@ class S3Store::Session {
   const std::string& prefix() const { return prefix_; }  // Empty, or ends with a slash.
   const std::string& region() const { return options_.region; }
   const std::string& bucket() const { return bucket_; }
+  bool may_verify_in_place() const { return options_.verify_in_place; }
   Duration lock_period() const { return options_.lock; }
   Timestamp time() const { return runtime().wall_time() + clock_error_; }
   const std::optional<StoreDate>& last_date() const { return last_date_; }

@@ -67,7 +67,10 @@ Task<> S3Store::put(std::string key, Chain content, Urgency urgency) {
                            .body = std::move(content),
                            .urgency = urgency,
                            .is_new_version = true,
-                           .answer = S3Call::Answer::kStored});
+                           .answer = S3Call::Answer::kStored,
+                           .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+                             expiration_ = response.header("x-amz-expiration");
+                           }});
 }
 
 Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, Urgency urgency) {

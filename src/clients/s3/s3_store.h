@@ -34,6 +34,7 @@ struct S3Options {
   // 64 that were visible. Set it against ransomware, unless the bucket's default retention does that already.
   // See journal/object-lock.md.
   Duration lock{};
+  bool verify_in_place = true;
 
   bool takes_keys_from_process() const { return access_key.empty() && !credential_process.empty(); }
 };
@@ -61,6 +62,9 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<> remove(std::vector<std::string> keys) override;
   Task<std::vector<ListedObject>> list(std::string prefix) override;
   Task<> put_once(std::string key, Bytes content) override;
+  // All that it returns were on one disk of the store.
+  Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override;
+  Task<std::vector<std::string>> harmful_lifecycle_rules() override;
   std::optional<StoreDate> last_date() const override;
 
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;
@@ -115,7 +119,14 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<> set_retention(VersionName version, Timestamp until, bool is_governance);
   Task<std::optional<LockRule>> lock_of_new_object();
 
+  Task<> abort_left_uploads();
+  Task<std::optional<uint64_t>> verify_by_copy(std::string key, std::string upload);
+
   std::unique_ptr<Session> session_;
+  Instant verifies_from_ = Instant::min();  // Later, while the store is known to be unable to.
+  bool copies_with_sha256_ = true;
+  Instant tidies_from_ = Instant::min();
+  std::string expiration_;  // What the store said of the last upload, if a rule will expire it.
   uint64_t queued_bytes_ = 0;
   bool is_locked_ = false;
   std::optional<LockRule> probed_rule_;

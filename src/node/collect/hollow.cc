@@ -73,18 +73,22 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
 }
 
 // A store that ran without its disk may have taken the upload, and may lose or regain that disk between any
-// two requests. So only a single answer shows that one disk has both versions.
+// two requests. So only a single answer shows that one disk has both versions: a listing, which may be late,
+// or else its verdict on both.
 Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
+  const std::vector<std::string> keys = {pack_key(pack, old), pack_key(pack, made)};
   const Instant began = now();
+  bool has_asked = false;
   for (Duration pause = 100ms;; pause = std::min(2 * pause, kLongestListingPause)) {
     const std::vector<ListedObject> listed = co_await bucket.store.list(pack_key(pack));
     bool shows_both = true;
-    for (const std::string& key : {pack_key(pack, old), pack_key(pack, made)}) {
+    for (const std::string& key : keys) {
       if (std::ranges::count(listed, key, &ListedObject::key) > 0) continue;
       if (now() > began + kListingPatience || !co_await has_object(bucket, key)) co_return false;
       shows_both = false;
     }
     if (shows_both) break;
+    if (!std::exchange(has_asked, true) && (co_await bucket.store.verify_in_place(keys)).size() == 2) break;
     co_await sleep_for(pause);
   }
   co_await bucket.store.remove({pack_key(pack, old)});

@@ -17,7 +17,7 @@ inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);
 
-// Deletes the version `old`, once one listing has shown `made` beside it. Returns false, having deleted
+// Deletes the version `old`, once one disk has shown `made` beside it. Returns false, having deleted
 // nothing, if the store lacks either, or lists them too late.
 Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made);
 

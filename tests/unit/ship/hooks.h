@@ -95,7 +95,7 @@ class HookedStore : public ObjectStore, Hooked {
     return around("put " + key, store_->put_once(key, content));
   }
   Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override {
-    return store_->verify_in_place(std::move(keys));
+    return around("verify " + keys.at(0), store_->verify_in_place(keys));
   }
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
     return store_->get(key, urgency);
