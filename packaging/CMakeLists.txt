@@ -14,7 +14,7 @@ foreach(program varve varve-lab)
 endforeach()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME varve)
-foreach(unit varve-attach@ varve-etcd varve-node varve-protect varve-standby)
+foreach(unit varve-attach@ varve-etcd varve-node varve-protect varve-standby varve-upkeep)
   # The prefix is known only when installing.
   set(file ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service)
   install(CODE "set(bindir \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}\")

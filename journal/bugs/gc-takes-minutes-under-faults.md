@@ -43,6 +43,9 @@ Two older tests had leant on the 8 s: one for a bookmark to ship, and one for a 
 ## Late listings
 
 At `1999746d`, seed 1418 of 2,000 failed because its last `gc` took over two minutes. We suspected thinning's last look, but that had nothing to read.
-The job waited 19 s for a routine collection, and its first round took 56 s, with a hollowing whose listing was 30 s late. The limit came in its second round. This is not mended.
+The job waited 19 s for a routine collection, and its first round took 56 s, with a hollowing whose listing was 30 s late. The limit came in its second round.
 
 An independent check at `66565bc5` also gave up on a `gc` after 200 s, on a very busy machine. The store had been cut off for about a minute of them.
+
+That wait is gone where the store can copy into a part: [two copies into one upload](../upkeep.md#letting-the-store-read) prove what the listing did. Not waiting for the deletion was simpler, but `gc` would then return before the space was free.
+`InPlace.ACollectionWaitsForNoListing` has listings that are an hour late, and `test_collection_runs_by_itself...` is back to its 60 s. A store with late listings and no such copies still waits.

@@ -97,7 +97,10 @@ Task<> serve(Invocation& invocation) {
        .link = {{config.store.uplink, config.store.background_reads},
                 std::bind_front(&S3Store::set_upload_rate, &store),
                 std::bind_front(&S3Store::queued_bytes, &store)},
-       .collect = {.uplink = config.store.uplink, .versions = &store},
+       .collect = {.uplink = config.store.uplink,
+                   .versions = &store,
+                   .prices = config.store.prices,
+                   .upkeep_node = config.store.upkeep_node},
        .trend_period = 10s,
        .refresh = {.every = config.node.refresh_every}});
   starting.cancel();

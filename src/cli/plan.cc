@@ -56,6 +56,11 @@ Json describe(const Workload& workload, const NodeFigures& node, const Plan& pla
                  {"read_requests_a_month", plan.store.reads},
                  {"uploaded_bytes_a_month", plan.store.uploaded_bytes},
                  {"downloaded_bytes_a_month", plan.store.downloaded_bytes},
+                 {"bill_a_month",
+                  {{"storage", plan.store.bill.storage},
+                   {"downloads", plan.store.bill.downloads},
+                   {"requests", plan.store.bill.requests},
+                   {"total", plan.store.bill.total()}}},
                  {"download_rate", plan.download_rate},
                  {"downloads_fit", plan.downloads_fit},
                  {"disk_cache", plan.disk_cache},
@@ -116,10 +121,10 @@ std::string format_plan(const Workload& workload, const NodeFigures& node, const
   rows.push_back({"Store", fmt::format("{} a day, up to {}{}", format_size(store.stored_each_day),
                                        format_size(store.size),
                                        workload.data > 0 ? "" : " and the first copy (give --data)")});
-  if (workload.minimum_storage > 0s) {
+  if (workload.prices.minimum > 0s) {
     rows.push_back(
         {"Billed as", fmt::format("up to {}, with what is deleted within {}", format_size(store.billed_size),
-                                  format_duration(workload.minimum_storage))});
+                                  format_duration(workload.prices.minimum))});
   }
   rows.push_back({"Requests a month",
                   fmt::format("up to {:.1f} million writes and {:.1f} million reads, for {}",
@@ -128,6 +133,10 @@ std::string format_plan(const Workload& workload, const NodeFigures& node, const
   rows.push_back({"Traffic a month",
                   fmt::format("up to {} uploaded and {} downloaded, without restores",
                               format_size(store.uploaded_bytes), format_size(store.downloaded_bytes))});
+  rows.push_back(
+      {"Bill a month",
+       fmt::format("up to {:.0f}: {:.0f} for storage, {:.0f} for downloads and {:.0f} for requests",
+                   store.bill.total(), store.bill.storage, store.bill.downloads, store.bill.requests)});
   return format_table(rows);
 }
 
@@ -144,10 +153,16 @@ Task<> run(Invocation& invocation, const Options& options) {
   const Plan plan = make_plan(workload);
   invocation.print(describe(workload, node, plan), format_plan(workload, node, plan) + caveat);
   if (plan.downloads_fit) co_return;
+  if (plan.keeps_up && plan.download_rate <= workload.download_limit()) {
+    throw Error(ErrorCode::kFailed,
+                "upkeep may download {}, and store.background_reads allows {}: raise that and give it as "
+                "--background-reads, or plan with --upkeep-node",
+                format_rate(plan.download_rate), format_rate(workload.background_reads));
+  }
   if (plan.keeps_up) {
     throw Error(ErrorCode::kFailed,
                 "upkeep may download {}, and the link carries {}: collection and the scrub would fall "
-                "behind. Keep less history, or give --downlink if the link is faster that way",
+                "behind. Plan with --upkeep-node, or give --downlink if the link is faster that way",
                 format_rate(plan.download_rate), format_rate(workload.download_limit()));
   }
   if (plan.uplink_rate <= workload.mean_rate()) {
@@ -177,7 +192,13 @@ const Registration kPlan([](CLI::App& varve) {
       ->default_str("a benchmark's; with --reduction, at most 2");
   add_size(command, "--working-set", workload.working_set,
            "The part of it that is rewritten again and again");
-  add_duration(command, "--minimum-storage", workload.minimum_storage,
+  command.add_option_function<std::string>(
+      "--prices", [&workload](const std::string& text) { workload.prices = parse_prices(text); },
+      "As store.prices [a large provider's, in dollars]");
+  workload.background_reads = StoreConfig().background_reads;
+  add_rate(command, "--background-reads", workload.background_reads, "As store.background_reads");
+  command.add_flag("--upkeep-node", workload.has_upkeep_node, "`varve upkeep` runs near the store");
+  add_duration(command, "--minimum-storage", workload.prices.minimum,
                "How long the store bills an object, at least");
   add_duration(command, "--lock", workload.lock, "The period of the bucket's Object Lock");
   command.add_option("--groups", workload.groups, "Groups that take writes")->default_str("as --nodes");

@@ -55,6 +55,13 @@ Task<> run(Invocation& invocation, const GroupFilter& filter) {
     text += fmt::format("\nReduction since the nodes started: {:.1f} to 1.", *reduction);
   }
   if (exposure.exposed_pairs > 0) text += fmt::format("\nExposure: {}.", exposure.text());
+  if (const auto& collector = report.collector; collector && collector->scrubbing_since) {
+    text += fmt::format(
+        "\nIn {}, the scrub has read {}, and had the store verify {} by checksum. {} are stored.",
+        format_rough_duration(report.time - *collector->scrubbing_since),
+        format_size(collector->scrubbed.read_bytes), format_size(collector->scrubbed.in_place_bytes),
+        format_size(collector->last_report.stored_bytes));
+  }
   for (const auto& [group, drill] : report.drills) {
     if (drill.passed)
       text += fmt::format("\nThe last drill of {} passed, {} ago.", group,

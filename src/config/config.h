@@ -14,6 +14,7 @@
 #include "clients/net/tls_network.h"
 #include "clients/s3/s3_store.h"
 #include "config/pki.h"
+#include "config/prices.h"
 #include "stored/format/cipher.h"
 
 namespace varve {
@@ -27,6 +28,11 @@ struct StoreConfig {
   // (journal/pacing-the-uplink.md). Set it on a link that is shared. The cap has no entry of its own.
   uint64_t uplink = 0;
   uint64_t background_reads = 200'000'000;  // The same for the reads of its upkeep.
+  Prices prices;
+  // Where `varve upkeep` runs. It takes upkeep's traffic off the site's link, and the store then holds less
+  // garbage. Off, since it needs a machine near the store. Set it if downloads cost money, or the link is
+  // full. See journal/upkeep.md.
+  Address upkeep_node;
 };
 
 constexpr uint16_t kNodePort = 7400;  // HTTPS is on the next.

@@ -75,6 +75,13 @@ struct LockPeriod : Period {
   }
 };
 
+struct PriceList {
+  static Prices parse(const std::string& text, const Path& base) {
+    return parse_prices(Text::parse(text, base));
+  }
+  static std::string format(const Prices& value) { return format_prices(value); }
+};
+
 struct Switch {
   static bool parse(const std::string& text, const Path& /*base*/) {
     if (text != "true" && text != "false") throw Error(ErrorCode::kUsage, "it must be true or false");
@@ -176,6 +183,9 @@ const std::vector<Setting>& all_settings() {
       setting<Rate, kStore, &StoreConfig::uplink>("store.uplink", "The whole cluster's cap on uploads"),
       setting<Rate, kStore, &StoreConfig::background_reads>("store.background_reads",
                                                             "The whole cluster's cap on reads for upkeep"),
+      setting<PriceList, kStore, &StoreConfig::prices>("store.prices", "What the store charges, or free"),
+      setting<OneAddress, kStore, &StoreConfig::upkeep_node>("store.upkeep_node",
+                                                             "HOST:PORT of `varve upkeep`, near the store"),
       setting<OneAddress, kNode, &NodeConfig::address>("node.address", "HOST:PORT at which others reach it"),
       setting<OneAddress, kNode, &NodeConfig::listen>("node.listen", "HOST:PORT to bind, if not its address"),
       setting<Folder, kNode, &NodeConfig::data_dir>("node.data_dir", "Holds the journal and the index"),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "node/collect/upkeep_node.h"
 #include "node/wiring/node.h"
 
 namespace varve::sim {
@@ -87,6 +88,8 @@ Task<> NodeMachine::live() {
   if (world().chance(0.2)) parts.refresh = {.every = 2s, .least_fetch = 0};
   parts.collect = {
       .mark_memory = world().chance(0.3) ? kKiB : kMiB, .read_memory = 8 * kMiB, .packs_in_share = 2};
+  if (estate_.upkeep) parts.collect.upkeep_node = "upkeep:1";
+  if (world().chance(0.3)) parts.collect.prices = {.writes = 0, .reads = 0};
   parts.ship.span_segments = 2 + world().below(4);
   parts.ship.block_entries = 4 + world().below(30);
   try {
@@ -102,6 +105,13 @@ Task<> NodeMachine::live() {
   }
 }
 
+Task<> UpkeepMachine::live() {
+  const auto network = estate_.network.attach({Role::kNode, name()});
+  const auto store = estate_.store.attach(name());
+  const UpkeepNode node({*store, estate_.key}, 8 * kMiB, network->listen("upkeep:1"));
+  co_await sleep_for(spread(estate_.world, 2s, 2min));
+}
+
 Estate::Estate(uint64_t seed) : world(seed) {
   network.set_latency(20us, plan.latency);
   kv.faults().most = 2 * plan.latency;
@@ -113,6 +123,7 @@ Estate::Estate(uint64_t seed) : world(seed) {
     if (group.policy.on_overload == OverloadPolicy::kGap) excuses.gap_groups.insert(group.name);
   }
   for (size_t i = 0; i < plan.nodes; ++i) nodes.emplace_back(*this, fmt::format("node{}", i), kv);
+  if (world.chance(0.3)) upkeep.emplace(*this).start();
 }
 
 std::vector<Address> Estate::addresses() const {

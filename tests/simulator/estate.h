@@ -59,6 +59,16 @@ class NodeMachine : public Machine {
   NodeMachine* double_ = nullptr;  // While it lives as that.
 };
 
+// It dies by itself, all through a run, since that may cost nothing but space.
+class UpkeepMachine : public Machine {
+ public:
+  explicit UpkeepMachine(Estate& estate) : Machine(estate, "upkeep") {}
+  ~UpkeepMachine() override { kill(); }
+
+ private:
+  Task<> live() override;
+};
+
 struct Estate {
   explicit Estate(uint64_t seed);
 
@@ -84,6 +94,7 @@ struct Estate {
   SimStore store{world};
   Excuses excuses;
   std::deque<NodeMachine> nodes;
+  std::optional<UpkeepMachine> upkeep;
 
   Estate* past = nullptr;  // These three are for snapshot.h.
   std::optional<uint64_t> snapshot_trace;

@@ -154,8 +154,9 @@ def test_a_drain_does_not_wait_for_idle_groups_to_ship_by_themselves(lab):
 
 def test_a_plan_says_when_the_uplink_cannot_keep_up(shared_lab):
     even = ("plan", "--rate", "600MB/s", "--reduction", "4", "--uplink", "400MB/s")
-    assert "the link carries 400 MB/s" in shared_lab.varve(*even, expect=1).stderr
-    assert shared_lab.json(*even, expect=1)["downloads_fit"] is False
+    assert shared_lab.json(*even)["bill_a_month"]["total"] > 0
+    assert "the link carries 100 MB/s" in shared_lab.varve(*even, "--downlink=100MB/s", expect=1).stderr
+    assert shared_lab.json(*even, "--background-reads=100MB/s", expect=1)["downloads_fit"] is False
     workload = ("plan", "--rate", "600MB/s", "--reduction", "4", "--downlink", "10GB/s", "--uplink")
     assert shared_lab.json(*workload, "400MB/s")["peak_lag_seconds"] == 15
     short = shared_lab.json(*workload, "100MB/s", expect=1)

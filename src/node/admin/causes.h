@@ -29,6 +29,7 @@ enum class Cause : uint8_t {
   kShippingFails,
   kVerifyFailed,
   kDamage,
+  kLifecycleRule,
   kLocksNotRenewed,
   kDrillFailed,
   kDiskFailed,
@@ -49,6 +50,7 @@ enum class Cause : uint8_t {
   kFewCopies,
   kSlowed,
   kCollectionFailing,
+  kUpkeepNodeUnused,
   kJournalFilling,
   kLagging,
 };

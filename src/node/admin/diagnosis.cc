@@ -42,6 +42,10 @@ Symptoms of_whole_cluster(const ClusterReport& report) {
   }
   if (const auto& collector = report.collector; collector && !collector->trouble.empty())
     found.push_back({kCollectionFailing, "", collector->failing_since, collector->trouble});
+  if (const auto& collector = report.collector; collector && !collector->lifecycle_rules.empty())
+    found.push_back({kLifecycleRule, "", {}, fmt::to_string(fmt::join(collector->lifecycle_rules, "; "))});
+  if (const auto& collector = report.collector; collector && !collector->upkeep_node_trouble.empty())
+    found.push_back({kUpkeepNodeUnused, "", {}, collector->upkeep_node_trouble});
   if (report.collector && report.collector->locks) {
     const LockStatus& locks = *report.collector->locks;
     const Timestamp due = locks.renewed_at.value_or(report.time) + locks.period / kRenewalsInPeriod;
@@ -220,7 +224,13 @@ void examine_drill(GroupReport& group, const ClusterReport& report) {
 
 void examine_damage(ClusterReport& report) {
   if (!report.collector || report.collector->damage.empty()) return;
-  const Symptom symptom{kDamage, "", {}, format_count(report.collector->damage.size(), "object")};
+  Symptom symptom{kDamage, "", {}, format_count(report.collector->damage.size(), "object")};
+  const auto archived = std::ranges::count_if(report.collector->damage, [](const Damage& damage) {
+    return damage.what.find("InvalidObjectState") != std::string::npos;
+  });
+  if (archived > 0)
+    symptom.detail +=
+        fmt::format(", {} only archived: bring those back, and end the bucket's transition rules", archived);
   report.symptoms.push_back(symptom);
   std::set<std::string> spoiled;
   for (const Damage& damage : report.collector->damage) {

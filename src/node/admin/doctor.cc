@@ -160,6 +160,8 @@ Task<> Doctor::check_bucket(Bucket bucket, bool may_be_new) {
     throw Error(ErrorCode::kFailed, "the store does not read back what it has just acknowledged");
   co_await store.list("doctor/");
   note({kOk, "bucket", "it writes, reads, lists and deletes; a write took " + format_rough_duration(took)});
+  for (std::string& rule : co_await store.harmful_lifecycle_rules())
+    note({kProblem, "bucket", std::move(rule), std::string(text_of(Cause::kLifecycleRule).remedy)});
   if (co_await read_label(bucket, 0)) {
     note({kOk, "bucket", "the encryption key opens it"});
   } else if (may_be_new) {

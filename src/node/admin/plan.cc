@@ -117,7 +117,8 @@ Plan make_plan(const Workload& workload) {
   plan.disk_cache_memory = memory_of_disk_cache(plan.disk_cache);
   plan.store = plan_store(workload);
   plan.download_rate = plan.store.downloaded_bytes / to_seconds(kBillingPeriod);
-  plan.downloads_fit = plan.download_rate <= workload.download_limit();
+  plan.downloads_fit = plan.download_rate <= workload.download_limit() &&
+                       (workload.background_reads == 0 || plan.download_rate <= workload.background_reads);
   return plan;
 }
 

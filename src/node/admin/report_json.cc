@@ -246,6 +246,10 @@ json describe(const ClusterReport& cluster) {
   if (const auto& collector = cluster.collector) {
     result["last_collection"] = time_or_null(collector->last_collection);
     result["damaged_objects"] = collector->damage.size();
+    result["scrub"] = {{"since", time_or_null(collector->scrubbing_since)},
+                       {"verified_by_store_bytes", collector->scrubbed.in_place_bytes},
+                       {"read_bytes", collector->scrubbed.read_bytes},
+                       {"last_whole_pass", time_or_null(collector->last_whole_scrub)}};
     result["object_lock"] = nullptr;
     if (const auto& locks = collector->locks) {
       result["object_lock"] = {{"period_seconds", to_seconds(locks->period)},

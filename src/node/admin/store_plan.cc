@@ -1,5 +1,6 @@
 #include "node/admin/store_plan.h"
 
+#include "node/collect/economy.h"
 #include "node/collect/pace.h"
 #include "node/lock/lock_schedule.h"
 #include "node/ship/commit_rate.h"
@@ -12,15 +13,20 @@ constexpr double kDay = 86400;
 constexpr double kMonth = std::chrono::duration<double>(kBillingPeriod).count();
 
 // The worst of the loads that were measured. See docs/performance/collection.md.
-constexpr double kGarbage = 1.5;    // What the store holds, against what retained points need.
-constexpr double kRewritten = 1.4;  // For each new byte.
+constexpr double kGarbage = 1.5;        // What the store holds, against what retained points need.
+constexpr double kRewritten = 1.4;      // For each new byte.
+constexpr double kTimelinesRead = 0.1;  // The same.
+
+// Of a pack that is hollowed when a fifth of it is needed, in scattered pages: what is fetched, and in one
+// request.
+constexpr double kFetchedForOneKept = 3.5;
+constexpr double kStretch = 24 * kKiB;
 
 // A delta that a point shows keeps its bases, which may lie in two other packs, one behind the other.
 constexpr double kVersionsOfDelta = 3;
 
 constexpr double kLargestPack = 64 * kMiB;
-constexpr double kWritesInRewrite = 3;  // A note, the new version, and deleting the old.
-constexpr double kReadsInRewrite = 5;
+constexpr double kReadsToVerify = 9;  // To find its version, and its checksum.
 constexpr double kReadsOfPack = 3;    // Its directory twice, and the scrub.
 constexpr double kReadsInCommit = 4;  // The adopter's label; the segment by a checkpoint and two collections.
 constexpr double kWritesInCommit = kPutsInCommit + 0.2;  // With checkpoints.
@@ -33,7 +39,7 @@ bool has_deltas(const Workload& workload) { return workload.reduction > workload
 double tracing_rate(const Workload& workload, double stored) {
   if (!has_deltas(workload)) return 0;
   const double period = std::max(1.0, to_seconds(collection_period(workload.policy.keep_all)));
-  return std::min(kShareOfDownlink * static_cast<double>(workload.uplink),
+  return std::min(download_budget(workload.uplink, workload.prices),
                   2 * std::min(stored, static_cast<double>(kMaxOpenedBytes)) / period);
 }
 
@@ -55,24 +61,59 @@ double needed_bytes(const Workload& workload, double uploaded) {
   return bytes;
 }
 
-// With less of the uplink to rewrite with, packs wait until less of them lives. This is the inverse of their
+// With less rewriting, packs wait until less of them lives. This is the inverse of their
 // mean live share, if they decay at a steady rate.
 double garbage_at(double rewritten) {
   const double left = rewritten / (1 + rewritten);
   return std::max(kGarbage, -std::log(left) / (1 - left));
 }
 
+// Packs a second that the store verifies for thinning: for each point, every pack with a page that is
+// overwritten.
+double verifying_rate(const Workload& workload, double packs_of_present) {
+  const double hot = workload.working_set == 0 || workload.data == 0
+                         ? 1
+                         : static_cast<double>(workload.working_set) / static_cast<double>(workload.data);
+  double rate = 0;
+  for (const RetentionTier& tier : workload.policy.keep)
+    rate += hot * packs_of_present / to_seconds(tier.every);
+  return rate;
+}
+
+Bill bill_for(const StorePlan& plan, const Prices& prices) {
+  return {prices.storage * static_cast<double>(plan.billed_size) / 1e9,
+          prices.download * static_cast<double>(plan.downloaded_bytes) / 1e9,
+          ((prices.writes * static_cast<double>(plan.writes)) +
+           (prices.reads * static_cast<double>(plan.reads))) /
+              1000};
+}
+
 }  // namespace
 
 StorePlan plan_store(const Workload& workload) {
   const double uploaded = workload.mean_rate() / workload.reduction;
-  const double rewritten = std::min(kRewritten, (static_cast<double>(workload.uplink) / uploaded) - 1);
-  const double visible = garbage_at(rewritten) * needed_bytes(workload, uploaded);
+  Economy economy{workload.prices};
+  economy.allow_for(workload.policy);
+  if (workload.has_upkeep_node) economy.prices.download = 0;
+  const double kept = std::clamp(economy.highest_share(), 0.01, kRewritten / (1 + kRewritten));
+  double rewritten = kept / (1 - kept);
+  if (!workload.has_upkeep_node)
+    rewritten = std::min(rewritten, (static_cast<double>(workload.uplink) / uploaded) - 1);
+
+  // Even if no pack is rewritten while a tier covers it, older ones hold only what the oldest point needs.
+  Duration oldest = workload.policy.keep_all;
+  for (const RetentionTier& tier : workload.policy.keep) oldest = std::max(oldest, tier.span + tier.every);
+  const double of_present =
+      garbage_at(rewritten) * static_cast<double>(workload.data) / workload.data_reduction;
+  const double visible =
+      std::min(garbage_at(rewritten) * needed_bytes(workload, uploaded),
+               ((has_deltas(workload) ? kVersionsOfDelta : 1) * of_present) +
+                   (uploaded * to_seconds(oldest + (2 * collection_period(workload.policy.keep_all)))));
   const double lock = to_seconds(workload.lock);
   const double size = visible + (uploaded * (1 + rewritten) * lock * (1 + (1.0 / kPassesInPeriod)));
 
   // A new object lives for `keep_all` at least, and a rewritten one may be rewritten again at once.
-  const double minimum = to_seconds(workload.minimum_storage);
+  const double minimum = to_seconds(workload.prices.minimum);
   const double deleted_early =
       uploaded * (std::max(0.0, minimum - to_seconds(workload.policy.keep_all)) + (rewritten * minimum));
 
@@ -89,16 +130,27 @@ StorePlan plan_store(const Workload& workload) {
   // Packs, and the timelines' objects until they are thinned.
   const double objects = (packs * visible / uploaded) + (commits * to_seconds(workload.policy.keep_all));
   const double renewals = lock > 0 ? objects * kRenewalsInPeriod / lock : 0;
-  return {.stored_each_day = as_count(uploaded * kDay),
-          .size = as_count(size),
-          .billed_size = as_count(size + deleted_early),
-          .writes = as_count(kMonth * (packs + (kWritesInCommit * commits) + (kWritesInRewrite * rewrites) +
-                                       renewals + upkeep)),
-          .reads = as_count(kMonth * ((kReadsOfPack * packs) + (kReadsInCommit * commits) +
-                                      (kReadsInRewrite * rewrites) + (kUpkeepOfGroup * groups) + upkeep)),
-          .uploaded_bytes = as_count(kMonth * uploaded * (1 + rewritten)),
-          .downloaded_bytes =
-              as_count((kMonth * (uploaded * (1 + rewritten) + tracing_rate(workload, visible))) + visible)};
+  const double pack_size = uploaded / packs;
+  const double scrubbed = visible / to_seconds(kScrubCycle);
+  const double verified = verifying_rate(workload, of_present / pack_size) + (scrubbed / pack_size);
+  const double on_link = workload.has_upkeep_node ? 0 : 1;
+  const double fetched = on_link * uploaded * (1 + rewritten) * std::min(1.0, kFetchedForOneKept * kept);
+  const double stretches = kFetchedForOneKept * kept < 1 ? fetched / kStretch : 0;
+  StorePlan plan{
+      .stored_each_day = as_count(uploaded * kDay),
+      .size = as_count(size),
+      .billed_size = as_count(size + deleted_early),
+      .writes = as_count(kMonth * (packs + (kWritesInCommit * commits) + (kWritesInRewrite * rewrites) +
+                                   verified + renewals + upkeep)),
+      .reads = as_count(kMonth *
+                        ((kReadsOfPack * packs) + (kReadsInCommit * commits) + (kReadsInRewrite * rewrites) +
+                         stretches + (kReadsToVerify * verified) + (kUpkeepOfGroup * groups) + upkeep)),
+      .uploaded_bytes = as_count(kMonth * uploaded * (1 + (on_link * rewritten))),
+      .downloaded_bytes = as_count(
+          kMonth * (fetched + (kTimelinesRead * uploaded) +
+                    (on_link * (tracing_rate(workload, visible) + (scrubbed / kPacksForOneSampled)))))};
+  plan.bill = bill_for(plan, workload.prices);
+  return plan;
 }
 
 }  // namespace varve

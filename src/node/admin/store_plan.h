@@ -6,7 +6,13 @@
 
 namespace varve {
 
-constexpr Duration kBillingPeriod = 30 * 24h;
+struct Bill {
+  double storage = 0;
+  double downloads = 0;
+  double requests = 0;
+
+  double total() const { return storage + downloads + requests; }
+};
 
 struct StorePlan {
   uint64_t stored_each_day = 0;
@@ -16,8 +22,9 @@ struct StorePlan {
   // In a billing period, without restores.
   uint64_t writes = 0;  // Requests that put, list or delete.
   uint64_t reads = 0;
-  uint64_t uploaded_bytes = 0;
+  uint64_t uploaded_bytes = 0;  // These two are on the site's link.
   uint64_t downloaded_bytes = 0;
+  Bill bill;
 };
 
 // The uplink must keep up with it.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "config/prices.h"
 #include "stored/format/group.h"
 
 namespace varve {
@@ -19,12 +20,14 @@ struct Workload {
   GroupPolicy policy;
   double data_reduction = 0;  // Of `data`, which has no earlier versions to lean on.
   uint32_t groups = 0;
-  uint64_t working_set = 0;     // The part of `data` that is rewritten again and again.
-  Duration minimum_storage{};   // The store bills each object for this long at least.
-  Duration lock{};              // The period of Object Lock.
-  uint64_t node_rate = 0;       // Host bytes a second that one node ships.
-  uint64_t downlink = 0;        // Zero if it is as fast as the uplink.
-  uint64_t node_copy_rate = 0;  // As `node_rate`, for a first copy. Zero if it is the same.
+  uint64_t working_set = 0;  // The part of `data` that is rewritten again and again.
+  Prices prices;
+  Duration lock{};                // The period of Object Lock.
+  uint64_t node_rate = 0;         // Host bytes a second that one node ships.
+  uint64_t downlink = 0;          // Zero if it is as fast as the uplink.
+  uint64_t node_copy_rate = 0;    // As `node_rate`, for a first copy. Zero if it is the same.
+  uint64_t background_reads = 0;  // As the setting. Zero for no cap.
+  bool has_upkeep_node = false;
 
   double download_limit() const { return static_cast<double>(downlink == 0 ? uplink : downlink); }
   double peak_rate() const { return static_cast<double>(std::max(rate, burst_rate)); }

@@ -45,13 +45,15 @@ class Chooser {
  private:
   void take_changed() {
     std::vector<std::pair<float, PackId>> changed;
+    const double sparse_share = std::min(kWorthHollowing[0], rules_.economy.highest_share());
     table_.for_each([&](PackId pack, const PackFacts& facts, uint32_t named, bool has_bases) {
       const double share = share_of(facts, named);
       if (share >= 1 || rules_.is_open(pack)) return;
       partly_named_.add(pack);
-      if (share > kWorthHollowing[0] && !pays_to_hollow(facts, share)) return;
+      const bool pays = pays_to_hollow(facts, share, rules_.economy);
+      if (share > sparse_share && !pays) return;
       sparse_.add(pack);
-      const bool matters = named == 0 || (rules_.looks_inside && (has_bases || pays_to_hollow(facts, share)));
+      const bool matters = named == 0 || (rules_.looks_inside && (has_bases || pays));
       if (matters && (has_changed(facts, named) || (facts.pays && !rules_.queued.contains(pack))))
         changed.emplace_back(share, pack);
     });
@@ -95,9 +97,10 @@ class Chooser {
 
 }  // namespace
 
-bool pays_to_hollow(const PackFacts& facts, double share) {
+bool pays_to_hollow(const PackFacts& facts, double share, const Economy& economy) {
   return facts.version < kMaxPackVersion && !facts.is_unreadable &&
-         share <= kWorthHollowing.at(facts.version) && (1 - share) * facts.size >= kLeastGain;
+         share <= kWorthHollowing.at(facts.version) && (1 - share) * facts.size >= kLeastGain &&
+         economy.pays(share, facts.size);
 }
 
 Candidates choose_candidates(PackTable& table, const CandidateRules& rules) {

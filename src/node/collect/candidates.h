@@ -1,12 +1,13 @@
 // Which packs a collection examines. Any choice is safe: a pack that is left out is kept, with all its bases.
 #pragma once
 
+#include "node/collect/economy.h"
 #include "node/collect/pack_table.h"
 
 namespace varve {
 
 // Whether a pack of which that share is needed is worth storing again.
-bool pays_to_hollow(const PackFacts& facts, double share);
+bool pays_to_hollow(const PackFacts& facts, double share, const Economy& economy);
 
 struct Candidates {
   ObjectSet packs;
@@ -18,6 +19,7 @@ struct CandidateRules {
   ObjectSet queued;          // For hollowing, on some node.
   bool looks_inside = true;  // Otherwise only packs that may be wholly dead.
   size_t most_sparse = 0;
+  Economy economy;
 };
 
 // Those of which less is named than when they were last examined, the sparse packs that those copy from, and

@@ -48,14 +48,15 @@ Task<Thinned> ask_to_thin(ClusterClient& cluster, std::string group, ThinRequest
 }  // namespace
 
 Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Condemned& condemned,
-                       Settings settings, std::string& doing)
+                       UpkeepClient& upkeep, Settings settings, std::string& doing)
     : parts_(parts),
       cluster_(cluster),
       condemned_(condemned),
+      upkeep_(upkeep),
       settings_(settings),
       doing_(doing),
       ledger_(parts.kv, parts.bucket),
-      needs_(parts, ledger_, condemned, helpers_, settings_of_needs(settings)),
+      needs_(parts, ledger_, condemned, helpers_, upkeep, settings_of_needs(settings)),
       dispatcher_(parts.rpc, live_nodes_, ledger_.table, report_),
       stock_(parts.bucket, ledger_.table) {}
 
@@ -132,7 +133,8 @@ Task<> Collection::examine() {
           },
       .queued = dispatcher_.pending(),
       .looks_inside = settings_.looks_inside_packs,
-      .most_sparse = std::max(parts_.options.mark_memory / kMemoryOfCandidate, kLeastCandidates)};
+      .most_sparse = std::max(parts_.options.mark_memory / kMemoryOfCandidate, kLeastCandidates),
+      .economy = settings_.economy};
   Candidates candidates =
       co_await offload(Pool::kCompute, [&] { return choose_candidates(ledger_.table, rules); });
   has_more_ = candidates.has_more;
@@ -197,8 +199,10 @@ std::vector<HollowJob> Collection::plan_hollowing() {
       PackFacts& facts = *ledger_.table.find(pack);
       const double share = static_cast<double>(cells.count()) / std::max<uint32_t>(facts.held, 1);
       facts.examined = ledger_.table.named(pack);
-      facts.pays = pays_to_hollow(facts, share);
-      if (facts.pays) jobs.push_back({pack, facts.version, facts.size, share, encode_bitmap(cells.bitmap())});
+      facts.pays = pays_to_hollow(facts, share, settings_.economy);
+      if (facts.pays)
+        jobs.push_back({pack, facts.version, facts.size, share, encode_bitmap(cells.bitmap()),
+                        settings_.counts_on_upkeep_node});
     }
   }
   return jobs;
@@ -259,8 +263,13 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
     has_more_ = has_more_ || (met_earlier_jobs_ && dispatcher_.pending().size() == 0);
     co_await reenter(dispatcher_.outdated());
   } else {
+    const PackId before = status.scrubbed_until;
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
+    if (status.scrubbed_until < before) status.last_whole_scrub = runtime().wall_time();
+    if (status.scrubbed_until > before && !status.scrubbing_since)
+      status.scrubbing_since = runtime().wall_time();
   }
+  status.scrubbed += dispatcher_.scrubbed();
   std::set<PackId> suspects = dispatcher_.damaged();
   suspects.merge(to_check_);
   if (stock_.has_listed_all()) {
@@ -373,10 +382,16 @@ Task<Retention> Collection::look_at_plan(const GroupInfo& group) {
   const Thinned planned = co_await ask_to_thin(cluster_, group.name, {.dry_run = true, .only_plans = true});
   const auto turn = co_await looking_.acquire();
   const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(group.name));
-  LastLookLimits limits{parts_.options.read_memory / kLooksAtOnce};
-  if (settings_.kind == kRoutine) limits.time = kRoutineLookLasts;
-  LastLook look =
-      co_await take_last_look(parts_.bucket, record.value.catalogue, group.policy, planned.plan, limits);
+  const LastLookRequest request{record.value.catalogue,
+                                group.policy,
+                                planned.plan,
+                                parts_.options.read_memory / kLooksAtOnce,
+                                settings_.kind == kRoutine ? kRoutineLookLasts : Duration::max(),
+                                ledger_.table.packs().encode(),
+                                id_};
+  std::optional<LastLook> answer = co_await upkeep_.ask(request);
+  if (!answer) answer = co_await take_last_look(parts_.bucket, request, intact_);
+  LastLook& look = *answer;
   co_await record_damage(std::move(look.damage));
   if (look.to_keep != planned.plan) {
     report_.problems.push_back(

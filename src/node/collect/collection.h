@@ -4,7 +4,9 @@
 #pragma once
 
 #include "node/collect/dispatcher.h"
+#include "node/collect/economy.h"
 #include "node/collect/needs.h"
+#include "node/collect/sound_packs.h"
 #include "node/collect/stocktake.h"
 #include "protocol/cluster_client.h"
 
@@ -25,11 +27,13 @@ class Collection {
     bool looks_inside_packs = true;  // Fetches frames to find half-dead packs, and has those hollowed.
     double scrub_share = 0;          // Of all that is stored.
     ObjectSet accepted_losses;       // As CollectRequest's.
+    Economy economy;
+    bool counts_on_upkeep_node = false;  // That economy's downloads are free for its sake.
   };
 
   // `doing` is kept up to date.
-  Collection(const Collector::Parts& parts, ClusterClient& cluster, Condemned& condemned, Settings settings,
-             std::string& doing);
+  Collection(const Collector::Parts& parts, ClusterClient& cluster, Condemned& condemned,
+             UpkeepClient& upkeep, Settings settings, std::string& doing);
 
   // It moves the scrub on in `status`, and adds the packs that the scrub has found damaged.
   Task<CollectReport> run(CollectorStatus& status);
@@ -61,6 +65,7 @@ class Collection {
   const Collector::Parts& parts_;
   ClusterClient& cluster_;
   Condemned& condemned_;
+  UpkeepClient& upkeep_;
   Settings settings_;
   std::string& doing_;
   CollectReport report_;
@@ -72,6 +77,8 @@ class Collection {
   PackDispatcher dispatcher_;
   Stocktake stock_;
   Semaphore looking_{kLooksAtOnce};
+  uint64_t id_ = runtime().random();
+  std::shared_ptr<SoundPacks::Shared> intact_ = std::make_shared<SoundPacks::Shared>();
   Semaphore recording_{1};
 
   Timestamp marked_at_;

@@ -28,7 +28,7 @@ constexpr std::string_view kStatusKey = "collection/status";
 constexpr Duration kLeastPause = 3s;
 constexpr int kMostAttempts = 4;
 constexpr int kPausesPutOff = 3;
-constexpr Duration kScrubCycle = 30 * 24h;
+constexpr Duration kAskForRulesEvery = 10min;
 
 constexpr size_t kTrialUpload = 256 * kKiB;
 constexpr size_t kMaxProblemsKept = 20;
@@ -66,7 +66,8 @@ class NodeCollector : public Collector {
         cluster_(parts_.rpc, {parts_.directory.address_of(parts_.self)}),
         pins_(parts_.kv),
         condemned_(parts_.kv),
-        pack_queue_(routine_, condemned_) {
+        upkeep_(parts_.rpc, parts_.bucket, parts_.options.upkeep_node),
+        pack_queue_(routine_, condemned_, upkeep_) {
     RpcServer& server = parts_.server;
     server.handle<CollectRequest>({Role::kAdmin}, [this](const Identity&, CollectRequest request) {
       return collections_.follow(request.token,
@@ -83,9 +84,12 @@ class NodeCollector : public Collector {
         return adopt_bucket(parts_, request, doing);
       });
     });
-    server.handle<CollectorStatusRequest>(kViewersAndUp, [this](const Identity&, CollectorStatusRequest) {
-      return load_collector_status(parts_.kv);
-    });
+    server.handle<CollectorStatusRequest>(
+        kViewersAndUp, [this](Identity, CollectorStatusRequest) -> Task<CollectorStatus> {
+          CollectorStatus status = co_await load_collector_status(parts_.kv);
+          status.lifecycle_rules = lifecycle_rules_;
+          co_return status;
+        });
     server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<Marked> {
       const auto room = co_await marking_.acquire(cost_of_marking(request.timeline));
       co_return co_await answer_mark(parts_.bucket, std::move(request));
@@ -125,6 +129,9 @@ class NodeCollector : public Collector {
       return parts_.journal.salvage(request.group, request.from, std::min(request.max_bytes, 16 * kMiB));
     });
     tasks_.spawn(repeat("dropping stale pins", kPinLifetime / 5, [this] { return pins_.reap(); }));
+    tasks_.spawn(repeat("reading the bucket's lifecycle rules", kAskForRulesEvery, [this]() -> Task<> {
+      lifecycle_rules_ = co_await parts_.bucket.store.harmful_lifecycle_rules();
+    }));
     if (parts_.options.versions != nullptr)
       locker_.emplace(routine_, *parts_.options.versions, std::bind_front(&NodeCollector::in_turn, this));
     if (parts_.options.automatic)
@@ -172,7 +179,7 @@ class NodeCollector : public Collector {
                                   .accepted_losses = ObjectSet(request.accepted_losses)};
     if (request.dry_run) {
       settings.kind = Collection::Kind::kDryRun;
-      Collection collection(parts_, cluster_, condemned_, settings, doing);
+      Collection collection(parts_, cluster_, condemned_, upkeep_, settings, doing);
       co_return co_await collection.run(status);
     }
     std::optional<Error> failure;
@@ -204,7 +211,8 @@ class NodeCollector : public Collector {
     if (!co_await refuses_uploads()) throw Error(*refusal);
     CollectReport report;
     {
-      Collection collection(parts_, cluster_, condemned_, {Collection::Kind::kWithoutUploads, false}, doing);
+      Collection collection(parts_, cluster_, condemned_, upkeep_, {Collection::Kind::kWithoutUploads, false},
+                            doing);
       report = co_await collection.run(status);
     }
     spdlog::warn("the bucket takes no uploads; {} were freed without any", format_size(report.deleted_bytes));
@@ -259,17 +267,18 @@ class NodeCollector : public Collector {
     const Parts& parts = settings.kind == Collection::Kind::kRoutine ? routine_ : parts_;
     CollectReport report;
     if (co_await would_thin_unlisted(status.listed_until)) {
-      Collection listing(parts, cluster_, condemned_,
+      Collection listing(parts, cluster_, condemned_, upkeep_,
                          {Collection::Kind::kListing, false, 0, settings.accepted_losses}, doing);
       report = co_await listing.run(status);
     }
-    Collection collection(parts, cluster_, condemned_, settings, doing);
+    Collection collection(parts, cluster_, condemned_, upkeep_, settings, doing);
     CollectReport later = co_await collection.run(status);
     report += std::move(later);
     status.last_collection = runtime().wall_time();
     status.last_report = report;
     status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));
     status.trouble.clear();
+    status.upkeep_node_trouble = upkeep_.trouble();
     status.failing_since.reset();
     status.took = now() - began;
     status.has_more = collection.has_more();
@@ -345,15 +354,22 @@ class NodeCollector : public Collector {
   Task<Findings> collect_routinely(CollectorStatus status) {
     const Timestamp time = runtime().wall_time();
     const Duration since_look = std::chrono::abs(time - status.last_look_inside) + 1ms;
-    const bool looks_inside = to_seconds(since_look) * kShareOfDownlink * link_speed(parts_.options.uplink) >=
-                              static_cast<double>(status.looked_at_bytes);
+    Collection::Settings settings{.economy = {parts_.options.prices}};
+    for (const auto& [name, group] : parts_.directory.groups().all())
+      settings.economy.allow_for(group.policy);
+    settings.counts_on_upkeep_node = co_await upkeep_.is_usable();
+    if (settings.counts_on_upkeep_node) settings.economy.prices.download = 0;
+    settings.looks_inside_packs =
+        settings.counts_on_upkeep_node ||
+        to_seconds(since_look) * download_budget(parts_.options.uplink, parts_.options.prices) >=
+            static_cast<double>(status.looked_at_bytes);
     const Duration since_scrub = std::max<Duration>(pause_after(status) + status.took, now() - routine_seen_);
-    const double scrub_share = std::min(to_seconds(since_scrub) / to_seconds(kScrubCycle), 1.0);
+    settings.scrub_share = std::min(to_seconds(since_scrub) / to_seconds(kScrubCycle), 1.0);
     ++status.routines;
     std::string doing;
     Findings findings;
     try {
-      co_await make_room_and_collect({Collection::Kind::kRoutine, looks_inside, scrub_share}, status, doing);
+      co_await make_room_and_collect(settings, status, doing);
     } catch (const Error& error) {
       note_failure(status, error);
       findings.met_damage = error.code() == ErrorCode::kDamaged;
@@ -387,7 +403,9 @@ class NodeCollector : public Collector {
   ClusterClient cluster_;
   PinReaper pins_;
   Condemned condemned_;
+  UpkeepClient upkeep_;
   PackQueue pack_queue_;
+  std::vector<std::string> lifecycle_rules_;
   Semaphore collecting_{1};
   Turn turn_{parts_.kv, "collection/turn", parts_.self};
   Semaphore marking_{kRoomForMarks};

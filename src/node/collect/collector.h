@@ -3,6 +3,7 @@
 #pragma once
 
 #include "clients/s3/versioned_store.h"
+#include "config/prices.h"
 #include "node/collect/messages.h"
 #include "node/link/link.h"
 #include "node/log/log_service.h"
@@ -20,6 +21,8 @@ struct CollectOptions {
   size_t packs_in_share = kPacksInShare;
   VersionedStore* versions = nullptr;  // Of the same bucket, for Object Lock.
   uint64_t rebuild_memory = 512 * kMiB;
+  Prices prices = kFreeStore;
+  Address upkeep_node;  // Empty for none.
 };
 
 class Collector {

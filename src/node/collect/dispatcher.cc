@@ -29,6 +29,7 @@ Task<> PackDispatcher::exchange(std::vector<PackQueueRequest> requests) {
       pending_ += pending;
       is_any_at_work_ = is_any_at_work_ || (pending.size() > 0 && !state.waits_for_uplink);
       left_to_scrub_ += state.left_to_scrub;
+      scrubbed_ += state.scrubbed;
       damaged_.merge(state.damaged);
       for (const Hollowed& result : state.hollowed) note(result);
     } catch (const Error& error) {
@@ -92,7 +93,8 @@ Task<> PackDispatcher::scrub(double share, PackId& until, const std::map<PackId,
     if (writer < until.writer || left == 0) continue;
     for (const PackId pack : packs.of_writer(writer)) {
       if (pack <= until || known.contains(pack) || left == 0) continue;
-      requests[turn++ % nodes_.size()].scrub.push_back(until = pack);
+      const PackFacts& facts = *table_.find(until = pack);
+      requests[turn++ % nodes_.size()].scrub.push_back({pack, facts.version, facts.size});
       --left;
     }
   }

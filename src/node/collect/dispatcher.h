@@ -19,6 +19,8 @@ class PackDispatcher {
   const std::set<PackId>& damaged() const { return damaged_; }
   const ObjectSet& outdated() const { return outdated_; }
 
+  const Scrubbed& scrubbed() const { return scrubbed_; }
+
   // The packs must be condemned, and their cells marked since then.
   Task<> hand_out(std::vector<HollowJob> jobs);
 
@@ -39,6 +41,7 @@ class PackDispatcher {
   ObjectSet pending_;
   ObjectSet outdated_;
   std::set<PackId> damaged_;
+  Scrubbed scrubbed_;
   uint64_t left_to_scrub_ = 0;
   bool is_any_at_work_ = false;
 };

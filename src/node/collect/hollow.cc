@@ -3,6 +3,7 @@
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
 #include "node/catalogue/continuity.h"
+#include "node/collect/mark.h"
 #include "node/collect/trace.h"
 
 namespace varve {
@@ -12,6 +13,29 @@ constexpr int kCompressionLevel = 6;
 constexpr size_t kFramesAtOnce = 4;
 constexpr Duration kListingPatience = 2min;
 constexpr Duration kLongestListingPause = 2s;
+
+// A request costs as much as downloading 4 KB, and takes time besides.
+constexpr uint64_t kShortestSkip = 8 * kKiB;
+constexpr size_t kFramesFetchedAtOnce = 4;
+constexpr size_t kStretchesAtOnce = 12;
+
+// Those with every literal that keep_only() reads.
+std::vector<size_t> needed_strips(const FrameEntry& entry, const StripHead& head, const Cells& wanted) {
+  std::vector<Range> ranges;
+  for (const Cells::Run run : trace_frame(entry, head.open_some({}, {}), wanted).runs_in(entry.content))
+    ranges.push_back({run.offset, run.length});
+  return head.strips_of(ranges);
+}
+
+std::vector<Range> places_of(const StripHead& head, const std::vector<size_t>& strips) {
+  std::vector<Range> places;
+  for (const size_t strip : strips) {
+    const Range place = head.place_of(strip);
+    if (places.empty() || place.offset - places.back().end() >= kShortestSkip) places.push_back(place);
+    places.back().length = place.end() - places.back().offset;
+  }
+  return places;
+}
 
 Frame keep_only(const FrameEntry& entry, const Frame& frame, const Cells& wanted) {
   const auto literals = std::make_shared<std::vector<uint8_t>>();
@@ -96,16 +120,88 @@ Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t ma
 }
 
 // A lower version may have landed again, late. It is swept before the pack is hollowed any further.
-Task<std::optional<HollowPack>> HollowPack::fetch(Bucket bucket, PackId pack, uint32_t version) {
+Task<std::optional<HollowPack>> HollowPack::fetch(Bucket bucket, PackId pack, uint32_t version,
+                                                  const Cells* only) {
   std::optional<Bytes> stored;
   bool has_higher = false;
   co_await parallel_for(kMaxPackVersion + 1 - version, kMaxPackVersion + 1, [&](size_t above) -> Task<> {
     const std::string key = pack_key(pack, version + above);
-    if (above == 0) stored = co_await bucket.store.get(key, Urgency::kBackground);
-    if (above > 0 && co_await bucket.store.get_tail(key, 1, Urgency::kBackground)) has_higher = true;
+    auto found =
+        co_await (above == 0 && only == nullptr ? bucket.store.get(key, Urgency::kBackground)
+                                                : bucket.store.get_tail(key, 1, Urgency::kBackground));
+    if (above > 0 && found) has_higher = true;
+    if (above == 0) stored = std::move(found);
   });
   if (!stored || has_higher) co_return std::nullopt;
-  co_return HollowPack(bucket.key, pack, open_whole(bucket.key, pack, *std::move(stored)));
+  PackTail tail;
+  if (only == nullptr) {
+    tail = open_whole(bucket.key, pack, *std::move(stored));
+  } else {
+    tail = co_await fetch_tail(bucket, pack, Urgency::kBackground, kShortTail);
+    if (tail.version != version) co_return std::nullopt;
+  }
+  HollowPack fetched(bucket.key, pack, tail);
+  if (!co_await fetched.fetch_rest(bucket.store, tail, only)) co_return std::nullopt;
+  co_return fetched;
+}
+
+// False if that version has gone meanwhile.
+Task<bool> HollowPack::fetch_rest(ObjectStore& store, const PackTail& tail, const Cells* only) {
+  bool is_gone = false;
+  const auto read = [&](Range range) -> Task<Bytes> {
+    if (range.length == 0) co_return Bytes();
+    if (auto at_hand = tail.find(range)) co_return *std::move(at_hand);
+    const auto bytes = co_await store.get_range(pack_key(pack_, tail.version), range, Urgency::kData);
+    is_gone = is_gone || !bytes;
+    if (!bytes || bytes->size() != range.length) throw PackError(pack_, "it is cut short");
+    downloaded_bytes_ += range.length;
+    co_return *bytes;
+  };
+  const auto fetch_frame = [&](size_t index) -> Task<> {
+    const FrameEntry& entry = directory_.frames[index];
+    if (only != nullptr && only->within(entry.content).empty()) co_return;
+    const bool is_whole = only == nullptr || entry.head_size == 0;
+    const Bytes first =
+        co_await read({entry.stored.offset, is_whole ? entry.stored.length : entry.head_size});
+    frames_[index][0] = first;
+    if (is_whole) co_return;
+    const std::vector<Range> places = co_await offload(Pool::kDeferrable, [&] {
+      const StripHead head = open_head(key_, entry, first);
+      return places_of(head, needed_strips(entry, head, *only));
+    });
+    co_await parallel_for(places.size(), kStretchesAtOnce, [&](size_t place) -> Task<> {
+      Bytes stretch = co_await read({entry.stored.offset + places[place].offset, places[place].length});
+      frames_[index][places[place].offset] = std::move(stretch);
+    });
+  };
+  try {
+    block_sums_ = co_await read(directory_.block_sums);
+    co_await parallel_for(frames_.size(), kFramesFetchedAtOnce, fetch_frame);
+  } catch (const PackError&) {
+    if (!is_gone) throw;
+  }
+  co_return !is_gone;
+}
+
+Bytes HollowPack::hollow_frame(size_t index, const Cells& wanted) const {
+  const FrameEntry& entry = directory_.frames[index];
+  const Stretches& fetched = frames_[index];
+  const bool is_whole = !fetched.empty() && fetched.at(0).size() == entry.stored.length;
+  Frame old;
+  if (is_whole) {
+    old = open_frame(key_, entry, fetched.at(0));
+  } else if (fetched.empty()) {
+    invariant(wanted.within(entry.content).empty(), "a frame that is needed was fetched");
+    old.add({.length = static_cast<uint32_t>(entry.content.length), .source = Step::kZeros});
+  } else {
+    const StripHead head = open_head(key_, entry, fetched.at(0));
+    old = head.open_some(needed_strips(entry, head, wanted), fetched);
+  }
+  const Bytes stored =
+      flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel));
+  const FrameEntry made{entry.content, {0, stored.size()}, entry.bases, head_size(stored)};
+  require_same(entry, old, open_frame(key_, made, stored), trace_frame(entry, old, wanted));
+  return is_whole && stored.size() >= entry.stored.length ? fetched.at(0) : stored;
 }
 
 Task<Chain> HollowPack::hollow(const Cells& wanted) const {
@@ -113,18 +209,11 @@ Task<Chain> HollowPack::hollow(const Cells& wanted) const {
   co_await parallel_for(frames.size(), kFramesAtOnce, [&](size_t index) {
     return offload(Pool::kDeferrable, [&, index] {
       const FrameEntry& entry = directory_.frames[index];
-      const Frame old = open_frame(key_, entry, stored_frame(entry));
-      const Bytes stored =
-          flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel));
-      const FrameEntry made{entry.content, {0, stored.size()}, entry.bases, head_size(stored)};
-      require_same(entry, old, open_frame(key_, made, stored), trace_frame(entry, old, wanted));
-      frames[index] = {
-          entry.content, entry.bases, {stored.size() < entry.stored.length ? stored : stored_frame(entry)}};
+      frames[index] = {entry.content, entry.bases, {hollow_frame(index, wanted)}};
     });
   });
   frames.front().sums = co_await offload(Pool::kDeferrable, [&] {
-    const Range place = directory_.block_sums;
-    return open_block_sums(key_, pack_, stored_.slice(place.offset, place.length)).filter([&](Range piece) {
+    return open_block_sums(key_, pack_, block_sums_).filter([&](Range piece) {
       return !wanted.within({pack_, piece.offset, piece.length}).empty();
     });
   });

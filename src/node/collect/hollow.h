@@ -24,25 +24,34 @@ Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t ma
 class HollowPack {
  public:
   // Nothing if that version is not in the store, or a higher one is. Throws PackError if it is damaged.
-  static Task<std::optional<HollowPack>> fetch(Bucket bucket, PackId pack, uint32_t version);
+  // With `only`, it leaves out the frames and strips that hollow() will not need for those cells.
+  static Task<std::optional<HollowPack>> fetch(Bucket bucket, PackId pack, uint32_t version,
+                                               const Cells* only = nullptr);
 
-  uint64_t size() const { return stored_.size(); }
+  uint64_t size() const { return directory_.stored_size; }
+  uint64_t downloaded_bytes() const { return downloaded_bytes_; }
 
   Task<Chain> hollow(const Cells& wanted) const;
 
  private:
-  HollowPack(const Key& key, PackId pack, PackTail whole)
-      : key_(key), pack_(pack), directory_(std::move(whole.directory)), stored_(std::move(whole.bytes)) {}
+  using Stretches = std::map<uint64_t, Bytes>;  // Of a stored frame, by their offsets in it.
 
-  Bytes stored_frame(const FrameEntry& entry) const {
-    return stored_.slice(entry.stored.offset, entry.stored.length);
-  }
+  HollowPack(const Key& key, PackId pack, const PackTail& tail)
+      : key_(key),
+        pack_(pack),
+        directory_(tail.directory),
+        frames_(directory_.frames.size()),
+        downloaded_bytes_(tail.bytes.size()) {}
+
+  Task<bool> fetch_rest(ObjectStore& store, const PackTail& tail, const Cells* only);
+  Bytes hollow_frame(size_t index, const Cells& wanted) const;
 
   Key key_;
   PackId pack_;
-
   PackDirectory directory_;
-  Bytes stored_;
+  std::vector<Stretches> frames_;
+  Bytes block_sums_;
+  uint64_t downloaded_bytes_;
 };
 
 }  // namespace varve

@@ -50,8 +50,9 @@ std::vector<Drop> find_drops(const GroupPolicy& policy, const GroupState& state,
 
 class Look {
  public:
-  Look(Bucket bucket, const Timeline& timeline, const Drop& drop, size_t memory)
-      : blocks_(bucket),
+  Look(Bucket bucket, SoundPacks& sound, const Timeline& timeline, const Drop& drop, size_t memory)
+      : sound_(sound),
+        blocks_(bucket),
         packs_(bucket.store, bucket.key, memory, Urgency::kBackground),
         timeline_(timeline),
         drop_(drop) {}
@@ -139,6 +140,7 @@ class Look {
             wanted.push_back(extent);
         }
       });
+      co_await sound_.remove_sound(wanted);
       co_await read_pieces(last_read_ = std::move(wanted));
       ranges = {std::ranges::upper_bound(ranges, at, {}, &Extent::limit), ranges.end()};
     }
@@ -150,6 +152,7 @@ class Look {
     co_await packs_.stream(pieces, [](size_t, Bytes) -> Task<> { co_return; });
   }
 
+  SoundPacks& sound_;
   BlockCache blocks_;
   PackReader packs_;
   const Timeline& timeline_;
@@ -190,13 +193,13 @@ Task<> note_lost_objects(Bucket bucket, const Timeline& timeline, const Drop& dr
   co_await walk_timeline(bucket, timeline, {.reads_all = true, .lost = note});
 }
 
-Task<Verdict> judge(Bucket bucket, const Timeline& timeline, const Drop& drop, const GroupState& state,
-                    const Retention& kept, size_t memory) {
+Task<Verdict> judge(Bucket bucket, SoundPacks& sound, const Timeline& timeline, const Drop& drop,
+                    const GroupState& state, const Retention& kept, size_t memory) {
   // A period goes in many steps. Reading from its point at each would take quadratic time, so a step in the
   // middle reads only what the steps before have not.
   const bool is_in_middle = !drop.ends_period && drop.first - drop.point > 2 * (drop.next - drop.first);
   const Timestamp after = is_in_middle ? drop.first : drop.point;
-  Look look(bucket, timeline, drop, memory);
+  Look look(bucket, sound, timeline, drop, memory);
   Verdict verdict;
   try {
     try {
@@ -205,7 +208,7 @@ Task<Verdict> judge(Bucket bucket, const Timeline& timeline, const Drop& drop, c
     } catch (const PackError& error) {
       verdict.damage[error.pack()] = {pack_key(error.pack()), error.what()};
     }
-    Look search(bucket, timeline, drop, memory);
+    Look search(bucket, sound, timeline, drop, memory);
     verdict.stand_ins.push_back(co_await find_whole_moment(search, drop, state, kept));
     co_return verdict;
   } catch (const Error& error) {
@@ -224,21 +227,23 @@ void spare(const Drop& drop, const Retention& kept, Retention& plan) {
 
 }  // namespace
 
-Task<LastLook> take_last_look(Bucket bucket, const Catalogue& catalogue, const GroupPolicy& policy,
-                              const Retention& plan, LastLookLimits limits) {
+Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
+                              std::shared_ptr<SoundPacks::Shared> shared) {
+  const Catalogue& catalogue = request.catalogue;
   const Timeline& timeline = catalogue.timeline;
   const Retention kept = co_await load_retention(bucket, timeline);
   GroupState state = catalogue.state;
   state.volumes.clear();  // So that unsettled moments count, as in plan_retention().
-  LastLook result{plan};
-  std::vector<Drop> drops = find_drops(policy, state, kept, plan);
+  LastLook result{request.plan};
+  std::vector<Drop> drops = find_drops(request.policy, state, kept, request.plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
-  limits.memory /= std::clamp<size_t>(drops.size(), 1, kDropsAtOnce);
+  SoundPacks sound(bucket, ObjectSet(request.entered), *shared);
+  const size_t memory = request.memory / std::clamp<size_t>(drops.size(), 1, kDropsAtOnce);
   const Instant began = now();
   co_await parallel_for(drops.size(), kDropsAtOnce, [&](size_t index) -> Task<> {
-    if (index >= kDropsAtOnce && now() - began > limits.time)
+    if (index >= kDropsAtOnce && now() - began > request.time)
       co_return spare(drops[index], kept, result.to_keep);
-    const Verdict verdict = co_await judge(bucket, timeline, drops[index], state, kept, limits.memory);
+    const Verdict verdict = co_await judge(bucket, sound, timeline, drops[index], state, kept, memory);
     for (const auto& [object, damage] : verdict.damage) {
       auto& stand_ins = result.damage.try_emplace(object, damage).first->second.stand_ins;
       for (const Timestamp moment : verdict.stand_ins) stand_ins.emplace(catalogue.group.name, moment);

@@ -6,23 +6,31 @@
 #pragma once
 
 #include "node/collect/messages.h"
+#include "node/collect/sound_packs.h"
 #include "stored/catalogue/catalogue.h"
 #include "stored/timeline/retention.h"
 
 namespace varve {
-
-struct LastLookLimits {
-  size_t memory = 0;
-  Duration time =
-      Duration::max();  // After this, it leaves the periods that it has not begun to the next look.
-};
 
 struct LastLook {
   Retention to_keep;                // The plan, and the moments whose point has not been read back.
   std::map<PackId, Damage> damage;  // With the moments that must stand in for spoiled points.
 };
 
-Task<LastLook> take_last_look(Bucket bucket, const Catalogue& catalogue, const GroupPolicy& policy,
-                              const Retention& plan, LastLookLimits limits);
+struct LastLookRequest {
+  static constexpr std::string_view kMethod = "upkeep.last_look";
+  using Reply = LastLook;
+  Catalogue catalogue;
+  GroupPolicy policy;
+  Retention plan;
+  uint64_t memory = 0;
+  Duration time = Duration::max();  // After this, periods that it has not begun are left to the next look.
+  ObjectSet::Encoded entered;       // As SoundPacks takes them.
+  uint64_t collection = 0;          // Drawn by each.
+};
+
+Task<LastLook> take_last_look(
+    Bucket bucket, const LastLookRequest& request,
+    std::shared_ptr<SoundPacks::Shared> shared = std::make_shared<SoundPacks::Shared>());
 
 }  // namespace varve

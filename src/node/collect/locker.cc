@@ -186,7 +186,8 @@ Task<> Locker::find_garbage(LockPass& pass) {
     const Roots roots = co_await load_roots(parts_.kv);
     Condemned condemned(parts_.kv);
     Helpers helpers;
-    Needs needs(parts_, ledger, condemned, helpers, {.upkeep = Upkeep::kNone, .records_damage = false});
+    UpkeepClient none(parts_.rpc, parts_.bucket, "");
+    Needs needs(parts_, ledger, condemned, helpers, none, {.upkeep = Upkeep::kNone, .records_damage = false});
     co_await needs.mark(roots);
     const std::optional<ObjectSet> held = co_await load_hold(parts_.kv, needs.unread());
     if (!held) throw Error(ErrorCode::kDamaged, "an object that may be needed cannot be read");

@@ -120,6 +120,16 @@ struct LockStatus {
   uint64_t nodes_as_of = 0;  // The revision of the last change in how a node locks, when the last pass began.
 };
 
+struct Scrubbed {
+  uint64_t in_place_bytes = 0;  // Of packs that the store has read itself, and whose checksums were right,
+  uint64_t read_bytes = 0;      // and of those that were downloaded and opened.
+
+  void operator+=(const Scrubbed& more) {
+    in_place_bytes += more.in_place_bytes;
+    read_bytes += more.read_bytes;
+  }
+};
+
 // What the last collection did, and the damage that checks and scrubs have found and that is still needed.
 struct CollectorStatus {
   std::optional<Timestamp> last_collection;
@@ -136,6 +146,11 @@ struct CollectorStatus {
   std::optional<LockStatus> locks;
   uint64_t routines = 0;   // Rises with each routine collection, and while one heals.
   Timestamp listed_until;  // All that the moments up to this one need has been looked for in a listing.
+  Scrubbed scrubbed;
+  std::optional<Timestamp> scrubbing_since;
+  std::optional<Timestamp> last_whole_scrub;  // When it last came to the end of the packs.
+  std::string upkeep_node_trouble;            // Why the last collection did without it, if there is one.
+  std::vector<std::string> lifecycle_rules;   // The harmful ones, as the node that answers last saw them.
 
   static constexpr size_t kMostSuspects = 1000;
 };
@@ -186,8 +201,15 @@ struct HollowJob {
   PackId pack;
   uint32_t version = 0;
   uint64_t size = 0;
-  double share = 0;  // That is needed,
-  Bytes cells;       // and which.
+  double share = 0;                // That is needed,
+  Bytes cells;                     // and which.
+  bool needs_upkeep_node = false;  // It would not pay over the site's link.
+};
+
+struct ScrubJob {
+  PackId pack;
+  uint32_t version = 0;
+  uint64_t size = 0;
 };
 
 struct Hollowed {
@@ -207,13 +229,14 @@ struct PackQueueState {
   ObjectSet::Encoded pending;  // To be hollowed.
   uint64_t left_to_scrub = 0;
   bool waits_for_uplink = false;
+  Scrubbed scrubbed;
 };
 
 struct PackQueueRequest {
   static constexpr std::string_view kMethod = "collect.pack_queue";
   using Reply = PackQueueState;
   std::vector<HollowJob> hollow;
-  std::vector<PackId> scrub;
+  std::vector<ScrubJob> scrub;
 };
 
 // To share the work: mend_catalogue().

@@ -9,6 +9,7 @@
 #include "node/collect/ledger.h"
 #include "node/collect/roots.h"
 #include "node/collect/trace.h"
+#include "node/collect/upkeep_node.h"
 
 namespace varve {
 
@@ -22,8 +23,13 @@ class Needs {
   };
 
   Needs(const Collector::Parts& parts, Ledger& ledger, Condemned& condemned, Helpers& helpers,
-        Settings settings)
-      : parts_(parts), ledger_(ledger), condemned_(condemned), helpers_(helpers), settings_(settings) {}
+        UpkeepClient& upkeep_node, Settings settings)
+      : parts_(parts),
+        ledger_(ledger),
+        condemned_(condemned),
+        helpers_(helpers),
+        upkeep_node_(upkeep_node),
+        settings_(settings) {}
 
   // Call these three in order. Each throws kDamaged if it meets a loss that is not on record.
   // The first brings the ledger up to date, and counts.
@@ -83,6 +89,7 @@ class Needs {
   Ledger& ledger_;
   Condemned& condemned_;
   Helpers& helpers_;
+  UpkeepClient& upkeep_node_;
   Settings settings_;
   uint64_t seed_ = runtime().random();
 

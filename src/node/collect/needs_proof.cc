@@ -57,9 +57,10 @@ Task<Marks> Needs::read_cells(const ObjectSet& packs) {
 }
 
 Task<Trace> Needs::follow(Marks named, TraceOptions options) {
-  options.ask = [&](TraceRequest request, size_t helper) {
-    return helpers_.ask(helper, std::move(request),
-                        std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
+  options.ask = [&](TraceRequest request, size_t helper) -> Task<Traced> {
+    if (auto traced = co_await upkeep_node_.ask(request)) co_return *std::move(traced);
+    co_return co_await helpers_.ask(helper, std::move(request),
+                                    std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
   };
   options.helpers = helpers_.size();
   options.packs_in_share = parts_.options.packs_in_share;

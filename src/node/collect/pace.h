@@ -5,6 +5,7 @@
 
 #include "base/util/bytes.h"
 #include "base/util/time.h"
+#include "config/prices.h"
 
 namespace varve {
 
@@ -18,8 +19,17 @@ constexpr Duration collection_period(Duration keep_all) {
 // In bytes a second. `uplink` is zero if the config does not give it.
 constexpr double link_speed(uint64_t uplink) { return uplink > 0 ? static_cast<double>(uplink) : 400e6; }
 
-// What routine collections may fetch to look inside packs: in all, and in each of the two marks of one.
-constexpr double kShareOfDownlink = 0.6;
+// Bytes a second that routine collections may fetch to look inside packs. The scrub may fetch as much.
+constexpr double download_budget(uint64_t uplink, const Prices& prices) {
+  return (prices.download > 0 ? 0.05 : 0.6) * link_speed(uplink);
+}
+
+constexpr Duration kScrubCycle = 30 * 24h;
+
+// The scrub downloads one in so many of the packs that the store has verified itself.
+constexpr uint64_t kPacksForOneSampled = 32;
+
+// What each of the two marks of one collection may fetch.
 constexpr uint64_t kMaxOpenedBytes = 32 * kGiB;
 
 }  // namespace varve

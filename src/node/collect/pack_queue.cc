@@ -2,6 +2,7 @@
 
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
+#include "node/collect/pace.h"
 #include "node/collect/versions.h"
 
 namespace varve {
@@ -15,15 +16,14 @@ constexpr size_t kMostWaitingMemory = 64 * kMiB;
 constexpr size_t kJobOverhead = 256;
 constexpr size_t kMostResults = 100'000;
 constexpr size_t kMostToScrub = 100'000;
-
-// The dead bytes may have been cheap copies, and the live ones literals. Only hollowing can tell.
-constexpr double kWorthUploading = 0.9;
+constexpr size_t kScrubbedAtOnce = 16;
 
 }  // namespace
 
-PackQueue::PackQueue(const Collector::Parts& parts, Condemned& condemned)
+PackQueue::PackQueue(const Collector::Parts& parts, Condemned& condemned, UpkeepClient& upkeep)
     : parts_(parts),
       condemned_(condemned),
+      upkeep_(upkeep),
       slots_(kPacksAtOnce),
       memory_(kBytesInHand),
       rewrites_(kRewritesAtOnce),
@@ -34,8 +34,8 @@ PackQueue::PackQueue(const Collector::Parts& parts, Condemned& condemned)
 
 PackQueueState PackQueue::answer(PackQueueRequest request) {
   for (HollowJob& job : request.hollow) queue(std::move(job));
-  for (const PackId pack : request.scrub) {
-    if (to_scrub_.size() < kMostToScrub) to_scrub_.push_back(pack);
+  for (const ScrubJob& job : request.scrub) {
+    if (to_scrub_.size() < kMostToScrub) to_scrub_.push_back(job);
   }
   changed_.notify();
   PackQueueState state = std::exchange(news_, {});
@@ -69,7 +69,7 @@ Task<> PackQueue::hollow_for_ever() {
   while (true) {
     auto slot = co_await slots_.acquire();
     while (order_.empty()) co_await changed_.wait();
-    co_await parts_.link.wait_for_uplink_room();
+    if (!co_await upkeep_.is_usable()) co_await parts_.link.wait_for_uplink_room();
     HollowJob job = unqueue(order_.begin()->second);
     in_hand_.insert(job.pack);
     auto memory = co_await memory_.acquire(job.size);
@@ -78,13 +78,16 @@ Task<> PackQueue::hollow_for_ever() {
 }
 
 Task<> PackQueue::hollow_and_note(HollowJob job, Semaphore::Permit slot, Semaphore::Permit memory) {
+  if (job.needs_upkeep_node && !co_await upkeep_.is_usable()) {
+    in_hand_.erase(job.pack);  // The next collection weighs it again.
+    co_return;
+  }
   Hollowed result{.pack = job.pack};
   try {
     result = co_await hollow(job, {std::move(slot), std::move(memory)});
   } catch (const Error& error) {
     result.problem = fmt::format("{} was not hollowed: {}", job.pack, error.what());
-    if (error.code() == ErrorCode::kDamaged && news_.damaged.size() < kMostResults)
-      news_.damaged.insert(job.pack);
+    if (error.code() == ErrorCode::kDamaged) note_damage(job.pack);
   }
   in_hand_.erase(job.pack);
   if (news_.hollowed.size() < kMostResults) news_.hollowed.push_back(std::move(result));
@@ -106,34 +109,39 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   bool is_sent = false;
   const auto attempt = [&]() -> Task<> {
     if (allotment.version > kMaxPackVersion) co_return;
-    std::optional<HollowPack> fetched;
+    std::optional<Rewritten> made;
+    Chain content;  // Empty if the upkeep node has it.
     co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
-      if (part == 0) fetched = co_await HollowPack::fetch(parts_.bucket, job.pack, job.version);
-      if (part == 1) co_await confirm_right_to_hollow(job);
+      if (part == 1) co_return co_await confirm_right_to_hollow(job);
+      made = co_await upkeep_.ask(RewriteRequest{job});
+      if (!made && !job.needs_upkeep_node)
+        made = co_await rewrite_pack(parts_.bucket, job, rewrites_, content);
     });
-    result.is_outdated = !fetched;
-    if (!fetched) co_return;
-    result.downloaded_bytes = fetched->size();
-    Semaphore::Permit threads = co_await rewrites_.acquire();
-    Chain hollowed = co_await fetched->hollow(wanted);
-    threads = {};
-    const uint64_t size = size_of(hollowed);
-    if (static_cast<double>(size) > kWorthUploading * static_cast<double>(fetched->size())) co_return;
+    if (!made) throw Error(ErrorCode::kUnavailable, "{}", upkeep_.trouble());
+    result.is_outdated = made->is_outdated;
+    result.downloaded_bytes = made->downloaded_bytes;
+    if (made->freed_bytes == 0) co_return;
     {
-      const auto turn = co_await uploads_.acquire();
-      co_await parts_.link.wait_for_uplink_room();
+      Semaphore::Permit turn;
+      if (!content.empty()) {
+        turn = co_await uploads_.acquire();
+        co_await parts_.link.wait_for_uplink_room();
+      }
       result.is_outdated = !co_await claim_version(parts_.kv, allotment);
       if (result.is_outdated) co_return;
       is_sent = true;
-      co_await store.put(pack_key(job.pack, allotment.version), std::move(hollowed), Urgency::kBackground);
+      if (!content.empty()) {
+        co_await store.put(pack_key(job.pack, allotment.version), std::move(content), Urgency::kBackground);
+      } else if (!co_await upkeep_.ask(StoreRewrittenRequest{job.pack, allotment.version, made->checksum})) {
+        throw Error(ErrorCode::kUnavailable, "{}", upkeep_.trouble());
+      }
     }
-    fetched.reset();
     room = {};  // A listing may be late, and the next pack need not wait for it.
     result.is_outdated = !co_await delete_replaced(parts_.bucket, job.pack, job.version, allotment.version);
     if (result.is_outdated) co_return;
     result.version = allotment.version;
-    result.size = size;
-    result.freed_bytes = result.downloaded_bytes - size;
+    result.size = made->size;
+    result.freed_bytes = made->freed_bytes;
   };
   const Promise<> outcome;
   co_await deliver(attempt(), outcome);
@@ -142,15 +150,48 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   co_return result;
 }
 
+void PackQueue::note_damage(PackId pack) {
+  if (news_.damaged.size() < kMostResults) news_.damaged.insert(pack);
+}
+
 Task<> PackQueue::scrub_next() {
   while (!to_scrub_.empty()) {
-    const PackId pack = to_scrub_.front();
-    try {
-      co_await verify_pack(parts_.bucket, pack, Urgency::kBackground);
-    } catch (const PackError&) {
-      if (news_.damaged.size() < kMostResults) news_.damaged.insert(pack);
+    const auto count = static_cast<ptrdiff_t>(std::min(to_scrub_.size(), kScrubbedAtOnce));
+    co_await scrub({to_scrub_.begin(), to_scrub_.begin() + count});
+    to_scrub_.erase(to_scrub_.begin(), to_scrub_.begin() + count);
+  }
+}
+
+// The store could be wrong about itself, so some of what it vouches for is read too.
+Task<> PackQueue::scrub(std::vector<ScrubJob> jobs) {
+  ObjectSet packs;
+  std::vector<std::string> keys;
+  for (const ScrubJob& job : jobs) {
+    packs.add(job.pack);
+    keys.push_back(pack_key(job.pack, job.version));
+  }
+  if (const auto failures = co_await upkeep_.ask(VerifyPacksRequest{packs.encode()})) {
+    for (const auto& [pack, why] : *failures) note_damage(pack);
+    for (const ScrubJob& job : jobs) news_.scrubbed.read_bytes += job.size;
+    co_return;
+  }
+  const std::vector<ListedObject> sound = co_await parts_.bucket.store.verify_in_place(std::move(keys));
+  for (const ScrubJob& job : jobs) {
+    if (std::ranges::count(sound, pack_key(job.pack, job.version), &ListedObject::key) > 0 &&
+        runtime().random() % kPacksForOneSampled != 0) {
+      news_.scrubbed.in_place_bytes += job.size;
+      continue;
     }
-    to_scrub_.pop_front();
+    const Instant began = now();
+    try {
+      co_await verify_pack(parts_.bucket, job.pack, Urgency::kBackground);
+    } catch (const PackError&) {
+      note_damage(job.pack);
+    }
+    news_.scrubbed.read_bytes += job.size;
+    const auto of_all_nodes = static_cast<double>(job.size * parts_.directory.nodes().all().size());
+    co_await sleep_until(
+        began + from_seconds(of_all_nodes / download_budget(parts_.options.uplink, parts_.options.prices)));
   }
 }
 

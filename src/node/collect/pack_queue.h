@@ -7,12 +7,13 @@
 
 #include "node/catalogue/condemned.h"
 #include "node/collect/collector.h"
+#include "node/collect/upkeep_node.h"
 
 namespace varve {
 
 class PackQueue {
  public:
-  PackQueue(const Collector::Parts& parts, Condemned& condemned);
+  PackQueue(const Collector::Parts& parts, Condemned& condemned, UpkeepClient& upkeep);
 
   PackQueueState answer(PackQueueRequest request);
 
@@ -27,14 +28,17 @@ class PackQueue {
   Task<Hollowed> hollow(const HollowJob& job, Room room);
   Task<> confirm_right_to_hollow(const HollowJob& job);
   Task<> scrub_next();
+  Task<> scrub(std::vector<ScrubJob> jobs);
+  void note_damage(PackId pack);
 
   const Collector::Parts& parts_;
   Condemned& condemned_;
+  UpkeepClient& upkeep_;
   std::map<PackId, HollowJob> waiting_;
   std::set<Order> order_;
   size_t waiting_memory_ = 0;
   std::set<PackId> in_hand_;
-  std::deque<PackId> to_scrub_;
+  std::deque<ScrubJob> to_scrub_;
   PackQueueState news_;
   Signal changed_;
   Semaphore slots_;

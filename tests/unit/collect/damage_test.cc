@@ -125,9 +125,12 @@ TEST(Damage, APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing) {
 
 // The first point needs the rotten pack itself, or as the base of a delta.
 TEST(Damage, APeriodKeepsAWholePointThoughAPackHasRottedUnseen) {
-  for (const std::string_view story : {"named", "base", "second tier", "period not over", "twice"}) {
+  constexpr std::array kStories = {"named", "base", "second tier", "period not over", "twice"};
+  for (size_t run = 0; run < 2 * kStories.size(); ++run) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-      SCOPED_TRACE(story);
+      const std::string_view story = kStories.at(run / 2);
+      store.faults().verifies_in_place = run % 2 == 1;
+      SCOPED_TRACE(fmt::format("{} {}", story, run % 2));
       constexpr Duration kPeriod = 2min;
       GroupPolicy policy{.keep_all = 5min, .keep = {{kPeriod, 24h}}};
       if (story == "second tier") policy.keep.insert(policy.keep.begin(), {20s, 10min});
@@ -217,11 +220,11 @@ TEST(Damage, ALookThatRunsOutOfTimeSparesThePeriodsThatItHasNotRead) {
     const Bucket bucket{*direct, site.key};
     const Catalogue catalogue = co_await find_catalogue(bucket, "g");
     const Retention plan = plan_retention(policy, catalogue.state, {}, moments.back() + 1min, {});
-    const LastLook hurried = co_await take_last_look(bucket, catalogue, policy, plan, {64 * kMiB, 0s});
+    const LastLook hurried = co_await take_last_look(bucket, {catalogue, policy, plan, 64 * kMiB, 0s});
     EXPECT_FALSE(hurried.to_keep.keeps(moments[2]));
     EXPECT_TRUE(hurried.to_keep.keeps(moments[22]));
     EXPECT_FALSE(plan.keeps(moments[22]));
-    EXPECT_EQ((co_await take_last_look(bucket, catalogue, policy, plan, {64 * kMiB})).to_keep, plan);
+    EXPECT_EQ((co_await take_last_look(bucket, {catalogue, policy, plan, 64 * kMiB})).to_keep, plan);
   });
 }
 

@@ -7,13 +7,12 @@
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
 #include "unit/collect/flapping_disk.h"
-#include "unit/ship/rig.h"
+#include "unit/collect/packs.h"
 
 namespace varve::rig {
 namespace {
 
 constexpr uint64_t kPage = 8 * kKiB;
-const GroupPolicy kShort{.keep_all = 2s, .keep = {}};
 const GroupPolicy kTwoTiers{.keep_all = 10s, .keep = {{10s, 40s}, {40s, 120s}}};
 
 // New pages, edited ones, and copies of what the volume held long ago.
@@ -284,25 +283,6 @@ TEST(Ledger, ASheetIsNotKeptAfterAHole) {
       EXPECT_LE(sheet.after, std::exchange(covered, sheet.until));
     EXPECT_GE(covered, request.sheets.back().until);
   });
-}
-
-// Each of eight packs keeps an eighth.
-Task<KnownPoint> make_sparse_packs(Site& site) {
-  co_await site.create("g", kShort);
-  for (uint64_t at = 0; at < kVolumeSize; at += kVolumeSize / 8) {
-    co_await site.write("g", at, noise(kVolumeSize - at, at));
-    co_await site.ship("g");
-  }
-  co_await sleep_for(3s);
-  KnownPoint point = co_await site.ship("g");
-  const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
-  point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
-  co_await site.ship("g");
-  co_return point;
-}
-
-bool puts_a_version(const Request& request) {
-  return request.what.starts_with("put packs/") && request.what.find('.') != std::string::npos;
 }
 
 TEST(PackQueue, AVersionThatWentToAnEmptyStoreReplacesNothing) {

@@ -27,4 +27,23 @@ inline Task<KnownPoint> write_delta(Site& site) {
   co_return co_await site.ship("g");
 }
 
+// Each of eight packs keeps an eighth.
+inline Task<KnownPoint> make_sparse_packs(Site& site) {
+  co_await site.create("g", kShort);
+  for (uint64_t at = 0; at < kVolumeSize; at += kVolumeSize / 8) {
+    co_await site.write("g", at, noise(kVolumeSize - at, at));
+    co_await site.ship("g");
+  }
+  co_await sleep_for(3s);
+  KnownPoint point = co_await site.ship("g");
+  const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
+  point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
+  co_await site.ship("g");
+  co_return point;
+}
+
+inline bool puts_a_version(const Request& request) {
+  return request.what.starts_with("put packs/") && request.what.find('.') != std::string::npos;
+}
+
 }  // namespace varve::rig

@@ -107,13 +107,31 @@ TEST(Plan, TheFirstCopyTakesTheUplinkAtTheRatioOfDataAtRest) {
   EXPECT_NEAR(to_seconds(make_plan(workload).first_copy_time), 180e12 / (770e6 - 600e6), 1);
 }
 
-TEST(Plan, UpkeepsDownloadsMustFitTheLink) {
+TEST(Plan, UpkeepsDownloadsMustFitTheLinkAndTheirBudget) {
   Workload workload = customer(4);
   const Plan plan = make_plan(workload);
-  EXPECT_GT(plan.store.downloaded_bytes, 400e6 * 30 * 86400);
-  EXPECT_FALSE(plan.downloads_fit);
-  workload.downlink = 1'000'000'000;
+  EXPECT_LT(std::max(plan.store.downloaded_bytes, plan.store.uploaded_bytes), 400e6 * 30 * 86400 * 2 / 3);
+  EXPECT_TRUE(plan.downloads_fit);
+  workload.downlink = 100'000'000;
+  EXPECT_FALSE(make_plan(workload).downloads_fit);
+  workload.background_reads = std::exchange(workload.downlink, 0);
+  EXPECT_FALSE(make_plan(workload).downloads_fit);
+  workload.has_upkeep_node = true;
   EXPECT_TRUE(make_plan(workload).downloads_fit);
+}
+
+TEST(Plan, TheBillGoesByThePrices) {
+  Workload workload = customer(4);
+  const StorePlan usual = make_plan(workload).store;
+  EXPECT_NEAR(usual.bill.total(),
+              ((0.023 * usual.size + 0.09 * usual.downloaded_bytes) / 1e9) + (5e-6 * usual.writes) +
+                  (4e-7 * usual.reads),
+              1);
+  workload.prices = kFreeStore;
+  const StorePlan free = make_plan(workload).store;
+  EXPECT_EQ(free.bill.total(), 0);
+  EXPECT_LT(free.size, usual.size);
+  EXPECT_GT(free.downloaded_bytes, 2 * usual.downloaded_bytes);
 }
 
 TEST(Plan, ThinnedPointsHoldNoMoreThanTheVolumesAndTheBasesOfTheirDeltas) {
@@ -121,6 +139,7 @@ TEST(Plan, ThinnedPointsHoldNoMoreThanTheVolumesAndTheBasesOfTheirDeltas) {
   workload.data = 2'000'000'000;
   workload.policy = {.keep_all = 0s, .keep = {{24h, 10 * 24h}}};
   workload.uplink *= 10;
+  workload.prices = kFreeStore;
   EXPECT_NEAR(make_plan(workload).store.size, 1.5 * (1 + 11) * 1e9, 1e6);
   workload.reduction = 4;
   EXPECT_NEAR(make_plan(workload).store.size, 1.5 * (1 + (3 * 11)) * 1e9, 1e6);
@@ -128,6 +147,7 @@ TEST(Plan, ThinnedPointsHoldNoMoreThanTheVolumesAndTheBasesOfTheirDeltas) {
 
 TEST(Plan, DeltasCostDownloadsToCollect) {
   Workload workload = customer(20);
+  workload.prices = kFreeStore;
   workload.policy = {.keep_all = 1min, .keep = {}};
   workload.data = 100'000'000'000;
   EXPECT_GT(make_plan(workload).store.downloaded_bytes, 0.6 * 400e6 * 30 * 86400);
@@ -137,6 +157,8 @@ TEST(Plan, DeltasCostDownloadsToCollect) {
 
 TEST(Plan, AnUplinkWithLittleToSpareLeavesMoreGarbage) {
   Workload workload = customer(4);
+  workload.prices = kFreeStore;
+  workload.policy.keep = {};
   const StorePlan ample = make_plan(workload).store;
   workload.uplink = 170'000'000;
   const StorePlan tight = make_plan(workload).store;
@@ -147,9 +169,10 @@ TEST(Plan, AnUplinkWithLittleToSpareLeavesMoreGarbage) {
 TEST(Plan, AMinimumStorageTimeBillsAllThatWasUploadedInIt) {
   Workload workload = customer(4);
   workload.policy = {.keep_all = 24h, .keep = {}};
+  workload.prices = kFreeStore;  // Or the minimum would also change what is rewritten.
   const StorePlan without = make_plan(workload).store;
   EXPECT_EQ(without.billed_size, without.size);
-  workload.minimum_storage = 90 * 24h;
+  workload.prices.minimum = 90 * 24h;
   const StorePlan with = make_plan(workload).store;
   EXPECT_EQ(with.size, without.size);
   EXPECT_GT(with.billed_size, 3 * with.uploaded_bytes);
@@ -166,6 +189,7 @@ TEST(Plan, ALockKeepsAPeriodsUploadsAndCostsRenewals) {
 
 TEST(Plan, RequestsStopGrowingWithTheGroupsUntilEachWaitsItsLongest) {
   Workload workload = customer(4);
+  workload.policy.keep = {};  // Thinning makes requests by the packs, whatever the groups.
   const uint64_t writes = make_plan(workload).store.writes;
   workload.groups = 400;
   EXPECT_EQ(make_plan(workload).store.writes, writes);

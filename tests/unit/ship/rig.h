@@ -173,6 +173,8 @@ class Site {
   uint64_t rebuild_memory = 512 * kMiB;    // Of each node, from its next start.
   std::function<Timestamp()> store_clock;  // The same.
   uint64_t uplink = 0;                     // The same. Only collections go by it.
+  Prices prices = kFreeStore;              // The same.
+  Address upkeep_node;                     // The same.
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -204,7 +206,9 @@ class Site {
                      .automatic = collects_by_itself_,
                      .mark_memory = kMiB,
                      .read_memory = 8 * kMiB,
-                     .rebuild_memory = rebuild_memory},
+                     .rebuild_memory = rebuild_memory,
+                     .prices = prices,
+                     .upkeep_node = upkeep_node},
          .trend_period = trend_period_});
     machine.node = node.get();
     co_await node->wait_until_removed();

@@ -1,0 +1,62 @@
+# Upkeep that fits the link and the bill
+
+## The problem
+
+With history expiring, on a link of two thirds of the hosts' rate, a cluster downloaded 2.2 times its new data, uploaded 1.7 times it, and stored 1.8 times its need. That run has skewed 8 KiB writes and one tier.
+Then [thinning lost its allowance](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md#no-allowance), and the same run filled its downlink: 2.6 times the new data, with 2.4 times the need stored after eight minutes, and rising.
+A period overwrites a few pages of nearly every pack, so each look downloaded nearly the whole store.
+
+## Letting the store read
+
+| Option | |
+| --- | --- |
+| The checksum in a listing, a `HEAD` or `GetObjectAttributes` | It is from the upload, so rot does not change it |
+| Count a pack as read if hollowing or a look has read it within `keep_all` | By our sums still over the new data once, and rot of three days goes unseen |
+| `CopyObject` with a new checksum | It leaves an object, which Object Lock keeps. Some stores only count a reference |
+| **`UploadPartCopy` into an upload that is then aborted** | Built. The store reads the pack, and answers with the digest |
+
+- Comparing with the object's ETag is not enough: garbage that another program uploads has an ETag that fits. So each upload now carries its SHA-256 and its key as metadata. The signature needed that hash anyway.
+- MinIO refused every copy into an upload that asks for SHA-256. Without that its part's ETag is an MD5 sum, so the client falls back to it. When we spoiled a file on its disk, it refused the copy.
+- One store's change notes say that it repeats a recorded checksum unless the copy has a range. So large packs are copied with one. A store that lies all the same is caught only by the scrub's sample, or shut out with `store.verify_in_place`.
+- The lab's store had no copies, so we added this one, with an option to turn it off. The figures below depend on it.
+
+The same call ended `gc`'s [wait for a late listing](bugs/gc-takes-minutes-under-faults.md#late-listings). An upload lies on one disk, so two copies into it show that one disk has both versions of a pack.
+
+## When to rewrite
+
+A pack is rewritten when the storage that this saves is worth more than its download and requests. That needs the pack's remaining life, which nobody knows. We take the retention, or 30 days if that is longer, divided by the share that is needed:
+what has outlived the rest is cold. With a fixed life of 30 days nothing would ever pay at the default prices, and cold pages would keep their packs for ever.
+
+The curve is from a fluid model of the benchmark's two tiers, with collection 15 s behind. Each cell is stored over needed, uploads, and downloads.
+
+| Rewritten when this much is needed | Even | Skewed |
+| --- | --- | --- |
+| 10% | 1.88, 1.03, 0.14 | 2.78, 1.06, 0.26 |
+| 20%: the default prices | 1.65, 1.09, 0.33 | 2.08, 1.14, 0.53 |
+| 30% | 1.53, 1.15, 0.49 | 1.69, 1.25, 0.80 |
+| 40% | 1.38, 1.26, 0.74 | 1.45, 1.43, 1.12 |
+| 50% | 1.24, 1.39, 0.96 | 1.32, 1.65, 1.43 |
+| 75%: free downloads | 1.13, 1.99, 1.67 | 1.12, 2.01, 1.89 |
+| Generations: once at each tier's edge | 1.60, 2.26, 1.85 | 1.44, 1.88, 1.70 |
+
+Generations lose to a threshold of 50% on all three counts, so we modelled them and did not build them. A pack's points expire one by one, so its live share falls steadily, and not at the edges.
+
+We had aimed at 1.5 times the need with 0.8 of downloads. For skewed writes that point is off the curve. We first guessed that a threshold of 20% would come close, and it stored 2.3 times the need.
+We kept it as the default, since it is the cheaper end: if the run's retention stands for a month, a new GB costs 0.02 for storage and 0.06 for downloads there, and about 0.014 and 0.10 at 40%.
+
+## Downloading only what is kept
+
+Dead frames are skipped, and of the others only the strips with a needed byte are fetched, with gaps under 8 KiB read through. A strip touches three pages, so scattered survivors still cost about three times their size.
+Strips of one page would take a request for every few KB, which costs as much as the bytes. What would help is for the reducer to put pages that die together side by side. We did not try that.
+
+Nor did we record at shipping which bytes deltas copy. Following them still opens frames, but only for packs that could pay, and within 5% of the link.
+
+## The node beside the bucket
+
+| Option | |
+| --- | --- |
+| A whole node with a flag | Placement, clocks, the index, votes and health would each need an exception, and etcd would have to be reachable from afar |
+| A collector of its own | It would need its own fence, and a paused one would hold the turn |
+| **A server with no state, which the nodes call** | Built. It is in no list, so nothing can count it |
+
+A version's key is claimed in etcd only once its content is fixed, so rewriting is two calls. A copy of the bucket would pass any look at old objects, so a node stores a new one and has it read that.

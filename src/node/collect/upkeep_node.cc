@@ -1,0 +1,119 @@
+#include "node/collect/upkeep_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/collect/last_look.h"
+#include "node/collect/read_back.h"
+#include "node/collect/trace.h"
+#include "stored/catalogue/layout.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kBytesInHand = 512 * kMiB;
+constexpr size_t kRewritesAtOnce = 8;
+constexpr size_t kReadersAtOnce = 8;
+constexpr Duration kUnsentIsKept = 1min;
+
+constexpr Duration kPingEvery = 2s;
+constexpr Duration kPingPatience = 10s;
+constexpr Duration kProbePatience = 30s;
+constexpr Duration kProofLasts = 5min;
+constexpr Duration kLeastRest = 15s;
+constexpr int kRestForWastedTime = 10;
+
+}  // namespace
+
+UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listener> listener)
+    : store_(bucket.store),
+      bucket_{store_, bucket.key},
+      memory_(kBytesInHand),
+      threads_(kRewritesAtOnce),
+      reading_(kReadersAtOnce) {
+  const Roles nodes = {Role::kNode};
+  server_.handle<UpkeepProbeRequest>(nodes, [this](Identity, UpkeepProbeRequest request) -> Task<bool> {
+    co_return request.key.empty() || (co_await read_label_at(bucket_, request.key)).has_value();
+  });
+  server_.handle<RewriteRequest>(
+      nodes, [this](const Identity&, RewriteRequest request) { return rewrite(std::move(request.job)); });
+  server_.handle<StoreRewrittenRequest>(
+      nodes, [this](const Identity&, StoreRewrittenRequest request) { return store(request); });
+  server_.handle<TraceRequest>(nodes, [=, this](Identity, TraceRequest request) -> Task<Traced> {
+    const auto room = co_await reading_.acquire();
+    co_return co_await answer_trace(bucket_, read_memory, std::move(request));
+  });
+  server_.handle<LastLookRequest>(nodes, [this](Identity, LastLookRequest request) -> Task<LastLook> {
+    const auto room = co_await reading_.acquire();
+    if (std::exchange(collection_, request.collection) != request.collection)
+      intact_ = std::make_shared<SoundPacks::Shared>();
+    co_return co_await take_last_look(bucket_, request, intact_);
+  });
+  server_.handle<VerifyPacksRequest>(
+      nodes, [this](Identity, VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
+        const auto room = co_await reading_.acquire();
+        co_return co_await answer_verify(bucket_, std::move(request));
+      });
+  tasks_.spawn(repeat("dropping unclaimed packs", kUnsentIsKept / 4, [this]() -> Task<> {
+    std::erase_if(unsent_, [](const auto& entry) { return now() - entry.second.since > kUnsentIsKept; });
+    co_return;
+  }));
+  server_.start(std::move(listener));
+}
+
+Task<Rewritten> UpkeepNode::rewrite(HollowJob job) {
+  Unsent unsent;
+  unsent.memory = co_await memory_.acquire(job.size);
+  job.needs_upkeep_node = true;
+  Rewritten result = co_await rewrite_pack(bucket_, job, threads_, unsent.content);
+  if (result.freed_bytes == 0) co_return result;
+  for (const Bytes& part : unsent.content) result.checksum = std::rotl(result.checksum, 1) ^ checksum(part);
+  unsent.since = now();
+  unsent_.emplace(std::pair(job.pack, result.checksum), std::move(unsent));
+  co_return result;
+}
+
+Task<Done> UpkeepNode::store(StoreRewrittenRequest request) {
+  const auto unsent = unsent_.extract({request.pack, request.checksum});
+  if (!unsent) throw Error(ErrorCode::kFailed, "it no longer has {} rewritten", request.pack);
+  co_await bucket_.store.put(pack_key(request.pack, request.version), unsent.mapped().content,
+                             Urgency::kData);
+  co_return Done{};
+}
+
+// A copy of the bucket has all the old objects too. So only a new one proves that it reads the real bucket.
+Task<bool> UpkeepClient::is_usable() {
+  if (address_.empty()) co_return false;
+  const auto alone = co_await probing_.acquire();
+  if (now() < known_until_) co_return trouble_.empty();
+  const Instant began = now();
+  try {
+    co_await rpc_.call(address_, UpkeepProbeRequest{}, kPingPatience);
+    const std::string key = fmt::format("doctor/{:016x}", runtime().random());
+    co_await write_label_at(bucket_, key, {});
+    const Promise<bool> sees_it;
+    co_await deliver(rpc_.call(address_, UpkeepProbeRequest{key}, kProbePatience), sees_it);
+    co_await bucket_.store.remove({key});
+    if (!co_await sees_it.get())
+      throw Error(ErrorCode::kFailed, "it uses another bucket: check its store.url");
+    trouble_.clear();
+    known_until_ = now() + kProofLasts;
+  } catch (const Error& error) {
+    note_failure(error, began);
+  }
+  co_return trouble_.empty();
+}
+
+Task<> UpkeepClient::watch_alive() {
+  while (true) {
+    co_await sleep_for(kPingEvery);
+    co_await rpc_.call(address_, UpkeepProbeRequest{}, kPingPatience);
+  }
+}
+
+void UpkeepClient::note_failure(const Error& error, Instant began) {
+  if (trouble_.empty()) spdlog::warn("upkeep goes on without {}: {}", address_, error.what());
+  trouble_ = fmt::format("{}: {:.500}", address_, error.what());
+  known_until_ = now() + std::max<Duration>(kLeastRest, kRestForWastedTime * (now() - began));
+}
+
+}  // namespace varve

@@ -1,0 +1,89 @@
+// A process near the store that does upkeep's reading and rewriting, so that those need not cross the site's
+// link. It has no journal, no etcd and no say: it only answers the nodes. See docs/upkeep.md.
+#pragma once
+
+#include "node/collect/refusals.h"
+#include "node/collect/rewriter.h"
+#include "node/collect/sound_packs.h"
+
+namespace varve {
+
+// Whether it reads that object, and can open it. With no key, whether it is alive.
+struct UpkeepProbeRequest {
+  static constexpr std::string_view kMethod = "upkeep.probe";
+  using Reply = bool;
+  std::string key;
+};
+
+class UpkeepNode {
+ public:
+  UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listener> listener);
+  ~UpkeepNode() { server_.stop(); }
+
+ private:
+  struct Unsent {
+    Chain content;
+    Semaphore::Permit memory;
+    Instant since;
+  };
+
+  Task<Rewritten> rewrite(HollowJob job);
+  Task<Done> store(StoreRewrittenRequest request);
+
+  RefusalsAsDamage store_;
+  Bucket bucket_;
+  Semaphore memory_;
+  Semaphore threads_;
+  Semaphore reading_;
+  std::map<std::pair<PackId, uint64_t>, Unsent> unsent_;  // With its checksum.
+  std::optional<uint64_t> collection_;                    // Of the last look.
+  std::shared_ptr<SoundPacks::Shared> intact_;
+  RpcServer server_;
+  Scope tasks_;
+};
+
+// A node's side of it.
+class UpkeepClient {
+ public:
+  // `address` is empty if there is none.
+  UpkeepClient(RpcClient& rpc, Bucket bucket, Address address)
+      : rpc_(rpc), bucket_(bucket), address_(std::move(address)) {}
+
+  // Whether it has lately shown that it uses this bucket, and has not failed since.
+  Task<bool> is_usable();
+  const std::string& trouble() const { return trouble_; }
+
+  // Nothing if it is not usable, fails or takes too long. Throws only kDamaged.
+  template <class Request>
+  Task<std::optional<typename Request::Reply>> ask(Request request) {
+    using Reply = Request::Reply;
+    if (!co_await is_usable()) co_return std::nullopt;
+    const auto watch = [&]() -> Task<Reply> {
+      co_await watch_alive();
+      co_return Reply{};
+    };
+    const Instant began = now();
+    try {
+      co_return co_await race(rpc_.call(address_, std::move(request), kPatience, Lane::kBulk), watch());
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kDamaged) throw;
+      note_failure(error, began);
+    }
+    co_return std::nullopt;
+  }
+
+ private:
+  static constexpr Duration kPatience = 10min;
+
+  Task<> watch_alive();
+  void note_failure(const Error& error, Instant began);
+
+  RpcClient& rpc_;
+  Bucket bucket_;
+  Address address_;
+  std::string trouble_;
+  Instant known_until_ = Instant::min();
+  Semaphore probing_{1};
+};
+
+}  // namespace varve
