@@ -1,4 +1,4 @@
-"""pgbench on a moment that `varve serve` has just opened, from the store alone.
+"""pgbench on a moment that `varve serve` has just opened from the store alone, or that is being filled.
 
     /usr/bin/python3 -m bench.cold_database [--scale 200] [--ways serve fill]
 
@@ -41,9 +41,9 @@ def pgbench(database: Postgres, clients: int, seconds: int, every: int) -> list[
     return [float(line.split()[3]) for line in lines if line.startswith("progress:")]
 
 
-def make_history(lab: Lab, score: Scorecard, scale: int, clients: int, seconds: int) -> None:
+def make_history(lab: Lab, score: Scorecard, scale: int, clients: int, seconds: int, size: int = 0) -> None:
     lab.create_group("pg")
-    sizes = {"data": (256 + 24 * scale) * MiB, "wal": min(512 + 16 * scale, 2048) * MiB}
+    sizes = {"data": max(size, (256 + 24 * scale) * MiB), "wal": min(512 + 16 * scale, 2048) * MiB}
     hosts = [lab.protect(f"pg/{name}", size=sizes[name]) for name in VOLUMES]
     data, wal = (host.uris()[0] for host in hosts)
     with postgres(data, wal, create=True, wal_segment_mib=WAL_SEGMENT_MIB) as database:
@@ -64,11 +64,12 @@ def make_history(lab: Lab, score: Scorecard, scale: int, clients: int, seconds: 
 def run_on_moment(lab: Lab, score: Scorecard, way: str, clients: int, seconds: int, every: int) -> None:
     folder = lab.fresh_path(way)
     folder.mkdir()
-    options = ["--writable", f"--scratch={folder}"]
-    if way == "fill":
-        options += [f"--state={folder}/state", *(f"--fill={name}={folder}/{name}.img" for name in VOLUMES)]
     before, start = lab.status()["store"]["downloaded_bytes"], time.monotonic()
-    with lab.serve("pg@then", "--from-store", lab.kit, *options) as server:
+    if way == "fill":
+        server = lab.protect(*(f"pg/{name}" for name in VOLUMES), holds="pg@then", fill=True, wait=False)
+    else:
+        server = lab.serve("pg@then", "--from-store", lab.kit, "--writable", f"--scratch={folder}")
+    with server:
         data, wal = (server.uri(f"pg/{name}") for name in VOLUMES)
         with postgres(data, wal, wal_segment_mib=WAL_SEGMENT_MIB) as database:
             score.add(f"{way}: PostgreSQL has recovered after", time.monotonic() - start, "s")
@@ -80,6 +81,7 @@ def run_on_moment(lab: Lab, score: Scorecard, way: str, clients: int, seconds: i
             if len({database.sql(f"select sum({column}") for column in SUMS}) != 1:
                 raise AssertionError("the sums differ")
     shutil.rmtree(folder)
+    shutil.rmtree(lab.dir / "primary", ignore_errors=True)
 
 
 def main() -> int:

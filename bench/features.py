@@ -160,14 +160,6 @@ class Estate:
         with self.lab.serve(f"{group}@good") as server:
             server.client(self.hosts[group].volumes[0]).pread(4 * KiB, 0)
 
-    def fill(self, group: str) -> None:
-        folder = Path(tempfile.mkdtemp(dir=self.sparse_folder if group == "sparse" else self.lab.dir))
-        names = (volume.split("/")[1] for volume in self.hosts[group].volumes)
-        fills = (f"--fill={name}={folder / name}" for name in names)
-        with self.lab.serve(f"{group}@good", "--state", folder / "state", *fills) as server:
-            wait_until(lambda: "filled:" in server.log.read_text(), "the fill", PATIENCE, 0.01)
-        shutil.rmtree(folder)
-
     def mount(self, read: str) -> None:
         """Until every file that matches the pattern is read."""
         place = self.lab.fresh_path("mount")
@@ -214,7 +206,6 @@ class Estate:
             yield f"restore {group}", partial(self.restore, f"{group}@good")
             yield f"restore {group} --from-store", partial(self.restore, f"{group}@good", "--from-store KIT")
             yield f"serve {group}, to the first read", partial(self.first_read, group)
-            yield f"serve {group} --fill, to the end", partial(self.fill, group)
         if CAN_MOUNT:
             yield "mount, and read one file", partial(self.mount, "v/0/0")
             yield "mount, and read every file", partial(self.mount, "v/[0-9]*/*")

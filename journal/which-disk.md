@@ -21,7 +21,7 @@ Nothing else is looked at. `models/lineage.pml` has the protocol, and `host/spli
 | More clues | No clue can part two histories that leave the same bytes |
 | `--supersede` for every other disk | It closes the hole. We had rejected it, since a flag that every recovery needs is soon added unread |
 | **A claim that is checked, printed by the restore** | Built. A wrong path, a wrong point and an unfinished restore are all refused, so the flag cannot be added unread to any harm but going back to the point that it names |
-| Check the claim in the background | The application would start at once, but every range must then be checked before it is overwritten. It is the next step, and `ContentCheck` already works by spans at an exact position |
+| Check the claim in the background | The application would start at once, but every range must then be checked before it is overwritten. [Built later](first-write.md) |
 | Skip the copy of a disk that equals the log's end | It would save the second read. The note would have to be made up from the log's state, and sums of 32 bits would stand in for a copy. Left for that step |
 
 ## Smaller decisions

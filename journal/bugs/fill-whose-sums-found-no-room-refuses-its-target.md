@@ -1,6 +1,6 @@
 # A fill whose sums found no room refused a true copy of its target
 
-**Found by** a model tester of the fixes. **State:** fixed in part.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [a finished fill that took the damaged old disk](finished-fill-takes-the-damaged-old-disk-after-a-replay.md).
 
@@ -26,8 +26,13 @@ The sums were gone for good, so the comparison with the moment took the applicat
 
 Up to 256 MiB of memory for a volume, which holds the sums of 64 GiB, and only while the disk is short of room.
 
-If the fill ends before there is room, or has more sums than that, nothing on any disk tells a true copy from one that lacks those writes. It then asks at a terminal, as before. [The case](../../tests/known_issues/truth/fill-whose-sums-found-no-room-refuses-its-target.py) shows that, and is expected to fail.
+If the fill ends before there is room, or has more sums than that, nothing on any disk tells a true copy from one that lacks those writes. It then asks at a terminal, as before.
 
 ## Test
 
 `test_sums_that_found_no_room_count_again_once_there_is_some` fails without the fix. It also shows that a disk which lacks one of those writes is refused.
+
+## Closed
+
+`serve --fill` and its sums are deleted, with this bug's case. [Its successor](../first-write.md) logs every write, so no copy of a target has to be recognised: another disk is filled from `latest`.
+`Fill.AWriteThatTheMapCannotTakeFailsAndLeavesTheVolumeRight` covers a state directory that takes no writes.

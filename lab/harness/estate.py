@@ -82,18 +82,20 @@ class Lab(Cluster):
         state: Path | None = None,
         holds: Point | str | None = None,
         supersede: bool = False,
+        fill: bool = False,
     ) -> NbdServer:
         """Starts a host's splitter. A volume that has no primary yet gets an empty one.
 
         For another disk than the volume's own, name the point that it `holds`, or let it `supersede`.
+        With `fill` it is filled from that point.
         """
         for path in map(self.primary, volumes):
-            if not path.exists():
+            if not path.exists() and not fill:
                 path.touch()
                 os.truncate(path, size)
         state = state or self.fresh_path("host")
         pairs = [f"{volume}={self.primary(volume)}" for volume in volumes]
-        claim = ("--from", holds) if holds else ()
+        claim = ("--from", holds, *(["--fill"] if fill else [])) if holds else ()
         consent = ("--supersede", "2200-01-01T00:00:00Z") if supersede else ()
         command = ("protect", "--state", state, *claim, *consent, *pairs)
         host = self._export(state, command, volumes, config or self.host_config, port)

@@ -5,10 +5,11 @@
 #include <ranges>
 
 #include "base/util/units.h"
+#include "cli/claims.h"
 #include "cli/command.h"
 #include "cli/listening.h"
+#include "cli/older_fill.h"
 #include "config/pki.h"
-#include "history/point.h"
 #include "history/standby/local_folder.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
@@ -24,8 +25,13 @@ struct Options {
   nbd::ServerOptions server;
   std::vector<std::string> volumes;
   std::vector<std::string> from;
+  // Serves empty disks at once, however large the point. Off, since a read waits for the store until its
+  // range has been filled. Use it to go back into service before a restore could end. See
+  // journal/first-write.md.
+  bool fill = false;
+  std::vector<std::string> older_fills;
   // Serves disks that are no point of history. Off, since a stale disk would silently become `latest`. Use it
-  // after a fill, or after a refusal if that disk is the one you want. The gain is no figure: see
+  // after a refusal if that disk is the one you want. The gain is no figure: see
   // journal/which-disk.md.
   std::string supersede;
   uint64_t copy_rate = splitter::kDefaultCopyRate;
@@ -47,27 +53,6 @@ std::map<std::string, std::string> parse_volumes(const std::vector<std::string>&
       throw Error(ErrorCode::kUsage, "{} is named twice", name);
   }
   return paths;
-}
-
-// A node resolves the points, so a local time gets its zone here.
-std::map<std::string, std::string> parse_claims(const std::vector<std::string>& arguments,
-                                                const std::map<std::string, std::string>& paths) {
-  std::map<std::string, std::string> claims;
-  for (const std::string& argument : arguments) {
-    const size_t at = argument.find('@');
-    if (at == std::string::npos)
-      throw Error(ErrorCode::kUsage, "--from takes GROUP@POINT or GROUP/VOLUME@POINT, not {:?}", argument);
-    const std::string name = argument.substr(0, at);
-    const auto is_meant = [&](const auto& entry) { return (entry.first + "/").starts_with(name + "/"); };
-    if (std::ranges::none_of(paths, is_meant))
-      throw Error(ErrorCode::kUsage, "--from {:?} names none of the groups and volumes to protect", argument);
-    const std::string text = argument.substr(at + 1);
-    const Point point = parse_point(text);
-    const auto* time = std::get_if<Timestamp>(&point);
-    if (!claims.emplace(name, time == nullptr ? text : format_time(*time)).second)
-      throw Error(ErrorCode::kUsage, "--from names {} twice", name);
-  }
-  return claims;
 }
 
 Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announcer) {
@@ -113,7 +98,10 @@ Task<> run(Invocation& invocation, const Options& options) {
   service::StationOptions settings{options.state, options.server, parse_volumes(options.volumes)};
   settings.splitter = {
       .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
-  settings.splitter.claims = parse_claims(options.from, settings.paths);
+  settings.splitter.claims = parse_claims(options.from, settings.paths, options.fill);
+  settings.splitter.fills = options.fill || !options.older_fills.empty();
+  if (options.fill) create_missing_files(settings.splitter.claims, settings.paths);
+  for (const std::string& folder : options.older_fills) take_over_older_fill(folder, settings);
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   if (!options.from.empty() || !options.supersede.empty()) {
     const auto disks = std::views::values(settings.paths);
@@ -145,10 +133,22 @@ const Registration kProtect([](CLI::App& varve) {
   add_rate(command, "--copy-rate", options.copy_rate, "The limit for first copies and resyncs; 0 for none");
   command
       .add_option("--from", options.from,
-                  "The disks of that group, or of GROUP/VOLUME, hold this point. That is checked before they "
+                  "The disks of that group, or of GROUP/VOLUME, hold this point, which is checked while they "
                   "are served; may be repeated")
       ->type_name("GROUP@POINT")
       ->allow_extra_args(false);
+  command
+      .add_flag("--fill", options.fill,
+                "The disks are empty: fill them from that point while they are served. With --from "
+                "NEW=GROUP@POINT they become a clone")
+      ->needs("--from");
+  command
+      .add_option(
+          "--finish-fill", options.older_fills,
+          "Go on with what `serve --fill` of an earlier release began with this --state; may be repeated")
+      ->type_name("DIR")
+      ->allow_extra_args(false)
+      ->excludes("--from");
   command
       .add_option("--supersede", options.supersede,
                   "Protect these disks as they are, in place of others that were last written by this time")
@@ -160,7 +160,9 @@ const Registration kProtect([](CLI::App& varve) {
   add_examples(command, {"varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
                          "orders/data=/dev/vg0/data orders/wal=/srv/wal.img",
                          "varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
-                         "--from orders@before-upgrade orders/data=/srv/restored/data.img"});
+                         "--from orders@before-upgrade orders/data=/srv/restored/data.img",
+                         "varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+                         "--from orders@latest --fill orders/data=/srv/new/data.img"});
 });
 
 }  // namespace

@@ -32,11 +32,6 @@ void ProtectCommand::add_restored(const std::string& group, Position position, c
   add_volumes(group, paths);
 }
 
-void ProtectCommand::add_superseding(const std::string& group, Timestamp until, const VolumePaths& paths) {
-  options_.insert(options_.end(), {"--supersede", format_time(until)});
-  add_volumes(group, paths);
-}
-
 void ProtectCommand::add_volumes(const std::string& group, const VolumePaths& paths) {
   for (const auto& [volume, path] : paths)
     volumes_.push_back(fmt::format("{}/{}={}", group, volume, std::filesystem::absolute(path).string()));

@@ -1,4 +1,4 @@
-// The `varve protect` that a restore or a fill prints for its result.
+// The `varve protect` that a restore prints for its result.
 #pragma once
 
 #include "cli/reading.h"
@@ -9,9 +9,6 @@ class ProtectCommand {
  public:
   // Unless the paths are the `whole` group, its other volumes may be protected beside them as they are.
   void add_restored(const std::string& group, Position position, const VolumePaths& paths, bool whole);
-
-  // For disks that hold no point.
-  void add_superseding(const std::string& group, Timestamp until, const VolumePaths& paths);
 
   // `command` is a line for a shell. `arguments` are its words but for the state directory and the address.
   // Null if there is no volume.

@@ -92,23 +92,11 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
 }
 
 Task<std::unique_ptr<Moment>> open_moment(Source& source, Point point, const ReadingOptions& options) {
-  std::optional<Position> position;
-  if (options.begun && co_await names_begun(source, point, *options.begun)) {
+  if (options.begun && co_await names_begun(source, point, *options.begun))
     point = Resolved{options.begun->time};
-    position = options.begun->position;
-  }
-  if (position) source.outlast_gaps();
-  const Timestamp time = position ? std::get<Resolved>(point).time : co_await resolve_point(source, point);
+  const Timestamp time = co_await resolve_point(source, point);
   co_await source.hold(time);
-  auto moment = co_await Moment::open(source, {time}, options.reads_all);
-  if (position && moment->position() != position) {
-    throw Error(
-        ErrorCode::kInGap,
-        "{}@{} no longer has the writes that it had when this was begun. If they had not been shipped, go "
-        "on through the cluster. If the cluster has lost them, begin again",
-        source.group(), format_time(time));
-  }
-  co_return moment;
+  co_return co_await Moment::open(source, {time}, options.reads_all);
 }
 
 Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,

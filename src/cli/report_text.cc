@@ -105,6 +105,8 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   add_ranges(rows, "Gaps", group.gaps(), is_current);
   if (!group.state().suspect.empty()) add_ranges(rows, "Suspect", group.state().suspect, is_current);
   for (const auto& [id, volume] : group.state().volumes) {
+    if (volume.is_filling) rows.push_back({"Filling", volume.name});
+    if (volume.unchecked_since) rows.push_back({"Checking", volume.name});
     for (const Divergence& divergence : volume.divergences) {
       if (divergence.is_pinned_at(group.state().time))
         rows.push_back({"Way back", divergence.describe(group.group.name, volume.name)});

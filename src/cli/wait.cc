@@ -11,6 +11,7 @@ struct Options {
   std::string group;
   bool until_protected = false;
   bool until_shipped = false;
+  bool until_whole = false;
   Duration timeout = 60s;
 };
 
@@ -78,6 +79,21 @@ Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& 
   }
 }
 
+Task<> wait_until_whole(ClusterClient& cluster, const std::string& group, Instant deadline) {
+  for (;; co_await sleep_for(100ms)) {
+    const LogStatus status =
+        co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+    const auto busy = std::ranges::find_if(status.state.volumes, [](const auto& entry) {
+      return entry.second.is_filling || entry.second.unchecked_since;
+    });
+    if (busy == status.state.volumes.end()) co_return;
+    if (now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable, "timed out: {} on {} is still being {}", busy->second.name,
+                  busy->second.host, busy->second.is_filling ? "filled" : "checked");
+    }
+  }
+}
+
 Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& group, Instant deadline) {
   // Fixed first, so that a failover does not move the goal.
   const LogStatus status =
@@ -102,12 +118,13 @@ Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& gr
 
 Task<> run(Invocation& invocation, const Options& options) {
   check_name("group", options.group);
-  if (!options.until_protected && !options.until_shipped) {
+  if (!options.until_protected && !options.until_shipped && !options.until_whole) {
     throw Error(ErrorCode::kUsage, "say what to wait for: --protected or --shipped");
   }
   const Instant deadline = now() + std::min<Duration>(options.timeout, std::chrono::years(1));
   Timestamp time;
-  if (options.until_protected)
+  if (options.until_whole) co_await wait_until_whole(invocation.cluster(), options.group, deadline);
+  if (options.until_protected || options.until_whole)
     time = co_await wait_until_protected(invocation.cluster(), options.group, deadline);
   if (options.until_shipped)
     time = co_await wait_until_shipped(invocation.cluster(), options.group, deadline);
@@ -122,6 +139,8 @@ const Registration kWait([](CLI::App& varve) {
   command.add_flag("--protected", options.until_protected, "Until first copies and gaps are over");
   command.add_flag("--shipped", options.until_shipped,
                    "Until the store alone can restore all that is saved now");
+  command.add_flag("--filled,--checked", options.until_whole,
+                   "As --protected, and until every disk of `protect --from` has been filled or checked");
   add_duration(command, "--timeout", options.timeout, "Then exit with 3");
   add_examples(command, {"varve wait orders --protected --timeout 2d", "varve wait orders --shipped"});
 });

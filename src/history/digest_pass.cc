@@ -63,7 +63,7 @@ Task<> DigestPass::hand_over(DigestList list, Digests::State state) {
 }
 
 Task<> DigestPass::run() {
-  co_await (goes_back() ? walk_differences() : walk(request_.ranges));
+  co_await (goes_back() && !request_.is_exact ? walk_differences() : walk(request_.ranges));
   co_await parallel_for(kFetchesAtOnce, kFetchesAtOnce,
                         [this](size_t) { return goes_back() ? send_sorted() : digest_sorted(); });
   co_await hand_over({}, Digests::State::kLast);
@@ -187,7 +187,10 @@ Task<> DigestPass::sort_out(const Extents& scanned, Range range, DigestList& lis
   for (const Extent& extent : extents) {
     skip_to(extent.offset);
     at = extent.end();
-    if (goes_back() || request_.check != 0 || extent.piece.pack == kLostPack || !list.add_whole(extent))
+    const Range place{extent.offset, extent.length};
+    const bool is_too_long = request_.is_in_cells && first_cell(place) != place;
+    if (goes_back() || request_.check != 0 || is_too_long || extent.piece.pack == kLostPack ||
+        !list.add_whole(extent))
       later.push_back(extent);
     if (list.size() >= kDigestsInStep) co_await hand_over(std::exchange(list, {}));
   }

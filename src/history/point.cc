@@ -303,7 +303,15 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
                     format_time(time), explain(time + 1ns, state, !source.has_cluster()).second));
   }
   const std::vector<Outage> unproven = state.unproven_stretches();
-  if (const Outage* stretch = find_outage(unproven, time)) {
+  const auto unchecked = std::ranges::find_if(
+      state.volumes, [&](const auto& entry) { return entry.second.unchecked_since.value_or(time) < time; });
+  if (unchecked != state.volumes.end()) {
+    caveats.is_unproven = true;
+    caveats.warnings.push_back(
+        fmt::format("{0}@{1} is unproven: the disk of {2} is not yet shown to have held its `--from`. See "
+                    "`varve wait {0} --checked`",
+                    source.group(), format_time(time), unchecked->second.name));
+  } else if (const Outage* stretch = find_outage(unproven, time)) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(
         fmt::format("{}@{} is unproven: it has every write that the journals kept, but a host may have made "

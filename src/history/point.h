@@ -25,7 +25,6 @@ using Point = std::variant<Latest, std::string, Timestamp, Duration, Position, R
 struct Begun {
   GroupId group;
   Timestamp time;
-  std::optional<Position> position;  // Set if the work must be finished even though a gap has been found.
 };
 
 struct GroupPoint {

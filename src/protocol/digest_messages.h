@@ -4,7 +4,7 @@
 
 #include "base/util/ids.h"
 #include "base/util/range.h"
-#include "clients/net/rpc.h"
+#include "protocol/origin_messages.h"
 
 namespace varve {
 
@@ -65,7 +65,9 @@ struct DigestVolumeRequest {
   // If it is set, the pass has one range. It gives kContent and kZeros as of this earlier position, and may
   // leave out what is the same at `at`. It throws kDamaged for what cannot be read.
   Position back_to;
-  bool is_exact = false;  // The moment is `at` itself.
+  bool is_exact = false;  // The moment is `at` itself. With `back_to`, it gives all of any number of ranges.
+  std::optional<Origin> origin;  // Lets a host make an exact pass over that volume at that position.
+  bool is_in_cells = false;      // No sum covers more than one cell.
 };
 
 struct VolumeAtPoint {

@@ -8,6 +8,7 @@
 #include "node/collect/jobs.h"
 #include "simulator/adopter.h"
 #include "simulator/auditor.h"
+#include "simulator/mover.h"
 #include "simulator/nemesis.h"
 #include "simulator/snapshot.h"
 #include "simulator/standby.h"
@@ -53,12 +54,17 @@ class Run {
   Task<> all() {
     co_await begin();
     if (has_standby_) following_.spawn(standby_.run(auditors_));
+    const Promise<> moved;
+    if (estate_.plan.moves) moving_.spawn(deliver(mover_.run(), moved));
     co_await with_timeout(kLongestStorm, "undoing the faults", storm());
     spdlog::info("the faults are over");
     if (estate_.plan.adoption) co_return co_await end_with_an_adoption();
     Scope admitting;
     admitting.spawn(repeat("admitting nodes", 15s, [&] { return readmit_nodes(); }));
+    mover_.stop();
     co_await calm_down();
+    if (estate_.plan.moves)
+      co_await with_timeout(2 * kLongestWait, "with no fault left, a move to a new disk", moved.get());
     judge();
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
     if (estate_.plan.short_memory && world_.chance(0.7)) co_await collect_while_packs_are_away();
@@ -226,6 +232,8 @@ class Run {
   StandbyMachine standby_{estate_};
   bool has_standby_ = estate_.plan.short_memory || world_.chance(0.3);
   Scope following_;
+  Mover mover_{estate_};
+  Scope moving_;
   Scope latecomers_;
 };
 

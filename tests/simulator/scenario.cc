@@ -60,6 +60,8 @@ Scenario Scenario::draw(World& world) {
   plan.hosts = std::min(plan.hosts, plan.volumes.size());
   plan.snapshots = !plan.overload && world.chance(0.25);
   plan.bypasses = !plan.meddling && !plan.wild_clocks && world.chance(0.3);
+  plan.moves = plan.harm != Harm::kBeyond && !plan.overload && !plan.adoption && !plan.absences &&
+               !plan.snapshots && world.chance(0.25);
   return plan;
 }
 
@@ -77,6 +79,7 @@ std::string Scenario::describe() const {
   if (absences) text += ", absent objects";
   if (snapshots) text += ", memory snapshots";
   if (bypasses) text += ", bypasses";
+  if (moves) text += ", new disks";
   if (compressed) text += ", compressed data";
   for (const VolumePlan& volume : volumes) {
     const GroupInfo& group = groups[volume.group];

@@ -52,6 +52,7 @@ struct Scenario {
   bool compressed = false;  // Files are compressed or copied with edits, beside small caches and collections.
 
   bool snapshots = false;  // After the storm, nodes go back to a snapshot with their memory.
+  bool moves = false;      // See mover.h.
 
   bool bypasses = false;  // Operators tell hosts to go on without the cluster, whether or not it is alive.
 

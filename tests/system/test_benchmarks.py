@@ -25,6 +25,7 @@ SHORT_RUNS = [
     "burst {captures} --streams rows --parts 4 --nodes 3 --rate 1 --journal-size 256MiB --calm 1",
     "caches {captures} rows --events nothing failover --pause 0 --disk-cache 64MiB --journal 1GiB",
     "cold_database --scale 1 --seconds 2 --every 1 --clients 2",
+    "new_disks --scale 1 --size 1 --seconds 2",
     "collection idle --groups 8 --seconds 1",
     "collection scale --writes 1000",
     "estate here --schedule 2s:1MB/s --hosts 2 --nodes 3 --journal-size 64MiB",
@@ -99,7 +100,7 @@ def test_a_short_run_reaches_its_end(command, folder, captures):
     module, *arguments = (word.format(folder=folder, captures=captures) for word in command.split())
     if module == "restarts" and not (os.geteuid() == 0 and os.path.exists("/dev/loop-control")):
         pytest.skip("needs root and loop devices")
-    if module in ("cold_database", "second_site") and not (CAN_MOUNT and PROGRAMS):
+    if module in ("cold_database", "new_disks", "second_site") and not (CAN_MOUNT and PROGRAMS):
         pytest.skip("needs root, FUSE and PostgreSQL")
     arguments += ["--scratch", folder]
     result = run(sys.executable, "-m", f"bench.{module}", *arguments, cwd=ROOT, expect=None, timeout=800)

@@ -196,7 +196,7 @@ def test_a_power_cut_takes_no_acknowledged_write_and_opens_no_gap(shared_lab, cl
     assert shared_lab.group(group)["gaps"] == []
 
 
-@pytest.mark.parametrize("how", ["dd", "restore", "fill"])
+@pytest.mark.parametrize("how", ["dd", "restore"])
 def test_an_image_that_is_put_on_a_device_after_a_kill_is_kept(shared_lab, cleanup, folder, how):
     lab, device = shared_lab, loop_device(cleanup, folder)
     good = random.randbytes(SIZE)
@@ -213,12 +213,8 @@ def test_an_image_that_is_put_on_a_device_after_a_kill_is_kept(shared_lab, clean
     if how == "dd":
         (folder / "good").write_bytes(good)
         run("dd", f"if={folder}/good", f"of={device}", "bs=1M", "conv=fsync")
-    elif how == "restore":
-        lab.varve("restore", f"{group}@good", "--onto", f"v={device}", "--yes")
     else:
-        fill = lab.serve(f"{group}@good", "--fill", f"v={device}", "--state", folder / "fill", "--yes")
-        wait_until(lambda: "filled:" in fill.log.read_text(), "the fill")
-        fill.kill()
+        lab.varve("restore", f"{group}@good", "--onto", f"v={device}", "--yes")
     host.start()
     assert latest(lab, group) == good == device.read_bytes()
     assert len(lab.group(group)["gaps"]) == 1

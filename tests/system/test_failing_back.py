@@ -187,22 +187,23 @@ def test_one_volume_is_restored_in_place_beside_one_that_stays(lab):
     assert len(lab.json("group", "show", "g")["gaps"]) == 1
 
 
-def test_a_fill_prints_a_command_that_protects_its_writes_and_no_later_stale_disk(lab):
+def test_a_fill_protects_its_writes_and_its_options_admit_no_later_stale_disk(lab):
     lab.create_group("g")
     work_and_stop(lab, lab.protect("g/v", size=4 * MiB))
-    target = lab.primary("g/v").with_name("new disk")
-    server = lab.serve("g@latest", "--fill", f"v={target}", "--state", lab.fresh_path("fill"))
-    server.client("g/v").pwrite(b"mine", 5000)
-    wait_until(lambda: "varve protect" in server.log.read_text(), "the fill", 180)
-    assert server.stop() == 0
-    arguments = arguments_in(server.log.read_text())
-    assert "looks stale" in refusal_of(lab, arguments[-1])
-    host = start(lab, *arguments)
-    lab.wait("g", "protected")
-    assert_latest_is(lab, target)
-    assert target.read_bytes()[5000:5004] == b"mine"
+    target, state = lab.primary("g/v").with_name("new disk"), lab.fresh_path("host")
+    options = ("--from", "g@latest", "--fill")
+    host = start(lab, *options, f"g/v={target}", state=state)
+    lab.wait("g", "filled")
     assert host.stop() == 0
-    assert "looks stale" in refusal_of(lab, *arguments[:-1], f"g/v={lab.primary('g/v')}")
+    old = lab.primary("g/v").rename(target.with_name("old disk"))
+    target.rename(lab.primary("g/v"))
+    host = lab.protect("g/v", state=state, holds="g@latest", fill=True)
+    host.client("g/v").pwrite(b"mine", 5000)
+    assert_latest_is(lab, lab.primary("g/v"))
+    assert host.stop() == 0
+    assert "only an empty disk" in refusal_of(lab, *options, f"g/v={old}")
+    assert "looks stale" in refusal_of(lab, *options, f"g/v={old}", state=state)
+    assert "looks stale" in refusal_of(lab, *options, f"g/v={target}", state=state)
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")

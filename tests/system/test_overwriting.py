@@ -17,11 +17,9 @@ def test_the_question_names_the_moment_and_its_warnings(lab, folder):
     host.kill()
     held_back = lab.json("restore", "g@latest", "--to", folder / "out")
     (target := folder / "target").write_bytes(newer := os.urandom(MiB))
-    fill = ("--listen", f"unix:{folder}/s", "--state", folder / "state", "--fill")
-    for command in (("restore", "g@latest", "--onto"), ("serve", "g@latest", *fill)):
-        refusal = lab.varve(*command, f"v={target}", expect=2).stderr
-        question = refusal[refusal.index("This overwrites") :]
-        assert f"{target} with g@{held_back['time']}" in question and held_back["warnings"][0] in question
+    refusal = lab.varve("restore", "g@latest", "--onto", f"v={target}", expect=2).stderr
+    question = refusal[refusal.index("This overwrites") :]
+    assert f"{target} with g@{held_back['time']}" in question and held_back["warnings"][0] in question
     assert target.read_bytes() == newer
     assert f"varve rollback g@{held_back['time']}" in lab.varve("rollback", "g@latest", expect=4).stderr
 

@@ -1,4 +1,4 @@
-"""Any moment over NBD at once: read-only, writable, or while it fills a local volume."""
+"""Any moment over NBD at once: read-only or writable."""
 
 import filecmp
 import json
@@ -120,34 +120,6 @@ def test_writes_go_to_a_scratch_layer_and_change_no_history(shared_lab, folder):
     assert (lab.restore("scratch@latest") / "v.img").read_bytes() == content
 
 
-def test_a_fill_keeps_acknowledged_writes_through_a_crash_and_hands_over(lab, folder):
-    _, content = protect_random(lab, "fill", 24 * MiB)
-    lab.bookmark("fill", "other")
-    lab.wait("fill", "shipped")
-    lab.set_store(bandwidth="8MB/s")
-    options = ("--fill", f"v={folder}/v.img", "--state", folder / "state", "--from-store", lab.kit)
-    server, changed = lab.serve("fill@full", *options), bytearray(content)
-    client = server.client("fill/v")
-    client.pwrite(b"flushed", 5000)
-    client.flush()
-    changed[5000:5007] = b"flushed"
-    client.pwrite(b"never flushed", 9000)
-    changed[9000:9013] = b"never flushed"
-    server.kill()
-    assert "filled" not in server.log.read_text()
-
-    refused = lab.varve("serve", "fill@other", "--listen", f"unix:{folder}/s", *options, expect=1)
-    assert "another fill" in refused.stderr
-    server.start()
-    client = server.client("fill/v")
-    scribble(client, changed, 200, seed=2)
-    wait_until(lambda: "filled" in server.log.read_text(), "the fill")
-    lab.set_store(errors=1)
-    scribble(client, changed, 50, seed=3)
-    assert server.stop() == 0
-    assert (folder / "v.img").read_bytes() == changed
-
-
 @pytest.mark.parametrize("shipped", [False, True])
 def test_a_served_moment_outlives_its_retention(lab, folder, shipped):
     client, content = protect_random(lab, "brief", 4 * MiB, keep_all="2s", keep="none")
@@ -226,11 +198,12 @@ def test_a_primary_that_a_splitter_holds_is_never_overwritten(shared_lab, folder
     lab.load(host, bytes="4MB").wait()
     primary = lab.primary("held/a")
     content = primary.read_bytes()
+    fill = ("protect", "--state", folder, f"--listen=unix:{folder}/s", "--from=held@empty", "--fill")
     for command in (
-        ("restore", "held@empty", "--onto", f"a={primary}"),
-        ("serve", "held@empty", "--listen", f"unix:{folder}/s", "--fill", f"a={primary}", "--state", folder),
+        ("restore", "held@empty", "--onto", f"a={primary}", "--yes"),
+        (*fill, f"held/a={primary}"),
     ):
-        assert "is in use" in lab.varve(*command, "--yes", expect=1, timeout=60).stderr
+        assert "is in use" in lab.varve(*command, expect=1, timeout=60).stderr
     assert primary.read_bytes() == content
 
 

@@ -11,13 +11,15 @@ from pathlib import Path
 
 import pytest
 
-from lab.harness.programs import run, wait_until
-from tests.fixtures.capture import BUCKET, DISKS, OPTIONS, Etcd, digest, start_fill, with_hooks
+from lab.harness.exports import NbdServer
+from lab.harness.programs import VARVE, run
+from tests.fixtures.capture import BUCKET, DISKS, OPTIONS, Etcd, digest, with_hooks
 
 ROOT = Path(__file__).parents[2]
 FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
 NEED_NOT_OPEN = {
+    "GROUP@VOLUME.pending",  # It is newer than the last fixture.
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
     "etcd/members",  # It would send the nodes to the captured lab's etcd. scripts/layouts guards it.
@@ -102,21 +104,6 @@ class OldEstate:
             assert kept["groups"][0]["moved_bytes"] == 0
         groups = {group["name"] for group in lab.json("group", "list", *old_kit)}
         assert groups == {"lapsed"} | {point.split("@")[0] for point in self.facts["points"]}
-        # Nothing shows that a copy of the target has the writes of a fill that kept no sums, so it asks.
-        keyboard, terminal = os.openpty()
-        lacks_sums = not (self.folder / "fill/state/v.sums").exists()
-        os.write(keyboard, b"y\n" if lacks_sums else b"n\n")
-        with start_fill(lab, self.folder / "fill", stdin=terminal) as fill:
-            assert ("does not look like the target" in fill.log.read_text()) == lacks_sums
-            before = (lab.restore("g@first", True) / "v.img").read_bytes()[96:100]
-            assert fill.client("g/v").pread(11, 96) == before + b"flushed"
-            wait_until(lambda: "filled:" in fill.log.read_text(), "the fill", 180)
-        del fill.options["stdin"]
-        os.close(keyboard)
-        os.close(terminal)
-        target = self.folder / "fill/v.img"
-        target.write_bytes(target.rename(self.folder / "filled").read_bytes()[:-4] + b"BAD!")
-        assert "does not look like the target" in run(*fill.command, expect=1, **fill.options).stderr
 
     def read_the_configs(self):
         configs = self.folder / "configs"
@@ -163,6 +150,35 @@ class OldEstate:
         self.assert_points(from_store=True)
         newest = digest(lab.restore("g@latest", from_store=True) / "v.img")
         assert newest == self.facts["points"]["g@unshipped"]["v.img"]
+        host.stop()
+
+    def finish_the_fill(self):
+        """Its target is a copy, so the splitter asks. If it had ended, it is protected as it is."""
+        lab, folder = self.lab, self.folder / "fill"
+        address = lab.sockets / "fill"
+        protect = (VARVE, "protect", f"--listen=unix:{address}")
+        process = {"cwd": folder, "env": lab.env_with(lab.host_config)}
+        if not (folder / "state/plan").exists():  # It is a splitter's, whose map does not speak of a copy.
+            assert "stale" in run(*protect, "--state=state", "filled/v=v.img", expect=2, **process).stderr
+            return
+        protect += ("--state=new", "--supersede=2200-01-01T00:00:00Z", "g/v=/proc/self/cwd/v.img")
+        said = run(*protect, "--finish-fill=state", expect=2, **process).stderr
+        if "has ended" not in said:
+            assert "at a terminal" in said
+            protect += ("--finish-fill=state",)
+        keyboard, terminal = os.openpty()
+        os.write(keyboard, b"y\n")
+        with NbdServer(*protect, address=address, volumes=[], log=folder / "log", stdin=terminal, **process):
+            lab.wait("g", "filled")
+        os.close(keyboard)
+        os.close(terminal)
+        first = (lab.restore("g@first") / "v.img").read_bytes()
+        filled = (folder / "v.img").read_bytes()
+        assert (
+            filled
+            == first[:100] + b"flushed" + first[107:]
+            == (lab.restore("g@latest") / "v.img").read_bytes()
+        )
 
     def collect_what_was_hollowed(self):
         lab, bucket = self.lab, self.lab.data_dir("store") / BUCKET
@@ -181,4 +197,5 @@ def test_an_earlier_estate_carries_on(archive, make_lab, folder):
     old.read_the_configs()
     old.start_the_cluster()
     old.carry_on()
+    old.finish_the_fill()
     old.collect_what_was_hollowed()

@@ -636,3 +636,36 @@ def test_an_estate_with_postgresql(make_site):
         assert int(copy.sql("select count(*) from pgbench_history")) >= committed
         sums = ("abalance) from pgbench_accounts", "delta) from pgbench_history")
         assert len({copy.sql(f"select sum({column}") for column in sums}) == 1
+
+
+def test_a_fill_that_is_under_way_loses_no_write(make_site, folder):
+    site = make_site()
+    lab, content = site.lab, os.urandom(24 * MiB)
+    lab.create_group("g")
+    lab.primary("g/v").write_bytes(content)
+    lab.protect("g/v").stop()
+    lab.wait("g", "shipped")
+    lab.set_store(bandwidth="200KB/s")
+    target, state = folder / "v.img", folder / "fill"
+    fill = lab.serve("g@latest", "--fill", f"v={target}", "--state", state, "--from-store", lab.kit)
+    fill.client("g/v").pwrite(b"mine", 9 * MiB)
+    fill.kill()
+    assert "filled:" not in fill.log.read_text()
+    lab.set_store(bandwidth="400MB/s")
+    command = site.begin()
+    site.reload_all()
+    wait_until(lambda: "is switched" in command.log.read_text(), "the switch", 180)
+    site.use_new_commands()
+    lab.wait("g", "shipped")
+
+    protect = ("protect", "--config", lab.host_config, f"--listen=unix:{folder}/s", f"g/v={target}")
+    protect += ("--finish-fill", state)
+    refusal = lab.varve(*protect, "--state", folder / "host", expect=2).stderr
+    protect += ("--supersede", re.search("--supersede ([^`]+)", refusal)[1])
+    host = lab.start_varve(*protect, "--state", folder / "host")
+    wait_until(lambda: "is filled" in host.log.read_text(), "the fill", 180)
+    lab.wait("g", "protected")
+    content = content[: 9 * MiB] + b"mine" + content[9 * MiB + 4 :]
+    assert target.read_bytes() == content == (lab.restore("g@latest") / "v.img").read_bytes()
+    host.stop()
+    lab.varve(*protect, "--state", folder / "lost", expect=2)  # It would fill over later writes.

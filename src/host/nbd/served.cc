@@ -15,7 +15,7 @@ class Served::Volume : public Export {
   uint64_t size() const override { return size_; }
   bool writable() const override { return overlay_ != nullptr; }
 
-  // A scratch layer's path is new each time, and a fill's is the same when it goes on.
+  // A scratch layer's path is new each time.
   std::string description() const override {
     const std::string moment = "as of " + format_time(served_.reader_.moment().mark().time);
     return overlay_ ? fmt::format("{}, with its changes in {:?}", moment,
@@ -52,9 +52,7 @@ class Served::Volume : public Export {
   Task<> zero(uint64_t offset, uint64_t length, bool /*keep_allocated*/) override {
     return noting_failure(overlay_->zero(offset, length));
   }
-  Task<> flush() override {
-    if (overlay_) co_await overlay_->flush();
-  }
+  Task<> flush() override { co_return; }
 
   Task<std::vector<Extent>> extents(uint64_t offset, uint64_t length) override {
     const Scan scan = co_await from_history(
@@ -122,7 +120,7 @@ Served::~Served() = default;
 
 Served::MakeOverlay scratch_overlays(std::filesystem::path folder) {
   return [folder = std::move(folder)](const VolumeShape& volume) {
-    return std::make_unique<Overlay>(folder / (volume.name + ".changes"), volume.size, std::nullopt);
+    return std::make_unique<Overlay>(folder / (volume.name + ".changes"), volume.size);
   };
 }
 

@@ -22,11 +22,13 @@ Task<std::optional<VolumeAtPoint>> ContentCheck::find(const VolumeView& view, st
 }
 
 Task<std::optional<std::string>> ContentCheck::compare(const VolumeView& view,
-                                                       std::optional<VolumeAtPoint> point) {
-  const uint64_t size = point ? point->size : view.state.size;
+                                                       std::optional<VolumeAtPoint> point,
+                                                       uint64_t most_bytes) {
+  uint64_t size = point ? point->size : view.state.size;
   const Primary& primary = replica_.primary;
   if (primary.size() < size || (primary.size() > size && primary.can_shrink()))
     co_return fmt::format("it has {} bytes, and the volume had {}", primary.size(), size);
+  size = std::min(size, most_bytes);
   replica_.host.establish();
   const auto turn = co_await replica_.host.checking_content.acquire();
   const Position exact = point ? point->position : Position{};

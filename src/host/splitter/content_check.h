@@ -15,7 +15,8 @@ class ContentCheck {
 
   // Says why the disk is not shown to hold `point`, or without one the log's end. Nothing if it does hold it.
   // A device may be longer. After an outage, a call goes on where the last one had got to.
-  Task<std::optional<std::string>> compare(const VolumeView& view, std::optional<VolumeAtPoint> point);
+  Task<std::optional<std::string>> compare(const VolumeView& view, std::optional<VolumeAtPoint> point,
+                                           uint64_t most_bytes = UINT64_MAX);
 
  private:
   Task<std::optional<std::string>> compare_span(DigestVolumeRequest request, uint64_t& reached);

@@ -16,8 +16,8 @@ constexpr uint64_t kLongestSkip = 32 * kKiB;
 
 class Check {
  public:
-  Check(Primary& primary, const Digests& reply, std::function<void(Range)> differs)
-      : primary_(primary), reply_(reply), differs_(std::move(differs)) {}
+  Check(Primary& primary, const Digests& reply, std::function<void(Range)> differs, Amend amend)
+      : primary_(primary), reply_(reply), differs_(std::move(differs)), amend_(std::move(amend)) {}
 
   Task<Range> run() {
     const std::vector<std::span<const Digest>> reads = plan_reads();
@@ -70,7 +70,8 @@ class Check {
     range = range.within({0, primary_.size()});
     if (range.empty()) co_return Bytes();
     try {
-      co_return co_await primary_.scan(range.offset, range.length);
+      const Bytes content = co_await primary_.scan(range.offset, range.length);
+      co_return amend_ ? amend_(range.offset, content) : content;
     } catch (const Error&) {
       unread_ = hull_of(unread_, range);
     }
@@ -97,6 +98,7 @@ class Check {
   Primary& primary_;
   const Digests& reply_;
   std::function<void(Range)> differs_;
+  Amend amend_;
   Range unread_;
 };
 
@@ -128,8 +130,27 @@ uint32_t sum_at(const Digests& reply, size_t index) {
   return boost::endian::load_little_u32(reply.sums.data() + (index * sizeof(uint32_t)));
 }
 
-Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs) {
-  co_return co_await Check(primary, reply, std::move(differs)).run();
+std::vector<Record> changes_in(const Digests& reply) {
+  std::vector<Record> changes;
+  Bytes content = reply.content;
+  for (const Digest& digest : reply.digests) {
+    const auto [offset, length] = digest.range;
+    if (digest.kind == Digest::Kind::kZeros) {
+      changes.push_back(make_zero(offset, length));
+      continue;
+    }
+    if (length > content.size() ||
+        piece_checksum(content.slice(0, length)) != sum_at(reply, digest.first_sum))
+      throw Error(ErrorCode::kUnavailable, "history was damaged on its way to this host");
+    changes.push_back(make_write(offset, content.slice(0, length)));
+    content = content.slice(length);
+  }
+  return changes;
+}
+
+Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs,
+                          Amend amend) {
+  co_return co_await Check(primary, reply, std::move(differs), std::move(amend)).run();
 }
 
 }  // namespace varve::splitter

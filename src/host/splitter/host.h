@@ -7,6 +7,12 @@
 
 namespace varve::splitter {
 
+// What `serve --fill` of release 0.3.0 or earlier had done when it was stopped.
+struct OlderFill {
+  GroupId group;
+  RangeSet written;  // By its clients.
+};
+
 struct Host {
   Disk& state;
   ClusterClient& cluster;
@@ -19,6 +25,10 @@ struct Host {
   Semaphore checking_content{8};
   std::set<std::string> inherited;  // As in SplitterOptions.
   Semaphore rolling_back{8};        // Volumes, each of which holds one reply.
+  Semaphore reading_origins{8};     // Passes.
+  bool fills = false;               // These three are as in SplitterOptions.
+  uint64_t checked_first = 0;
+  std::map<std::string, OlderFill> older_fills;
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

@@ -1,6 +1,7 @@
 #include "host/splitter/lineage.h"
 
 #include "base/util/units.h"
+#include "host/splitter/origin_start.h"
 
 namespace varve::splitter {
 namespace {
@@ -16,12 +17,6 @@ bool has_points(const VolumeView& view) {
 bool is_behind(const Note& note, const VolumeView& view) {
   const std::optional<Objection> objection = object_to_log(note, view, true);
   return lacks_noted_write(note, view) || (objection && objection->outdates_note);
-}
-
-// Waiting would not mend it.
-bool is_final(const Error& error) {
-  return error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained ||
-         error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotFound;
 }
 
 }  // namespace
@@ -45,8 +40,8 @@ bool Lineage::may_be_a_twin() const {
 }
 
 bool Lineage::is_in_question() const {
-  return (replica_.has_another_primary && !is_vetted_) || may_be_a_twin() ||
-         (named_point() && claim_sum() != note_.claim);
+  return (replica_.has_another_primary && !is_vetted_) || may_be_a_twin() || note_.origin.is_new ||
+         replica_.origin.is_filling() || (named_point() && claim_sum() != note_.claim);
 }
 
 bool Lineage::is_known(const VolumeView& view) const {
@@ -73,7 +68,11 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   // A `--from` that was left on the command line spoke of the disk that an earlier process took.
   const bool has_claim =
       named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));
-  const bool is_claimed = has_claim && has_points(view) && co_await check_named_point(view, patience);
+  const bool fills = has_claim && replica_.host.fills;
+  if (fills) co_await begin_fill(replica_, view, named_point().value(), patience);
+  const bool is_claimed =
+      fills || (has_claim && has_points(view) && co_await check_named_point(view, patience));
+  if (!is_claimed) refuse_half_a_fill(replica_, view, is_present);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
     throw Error(
@@ -92,8 +91,10 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   if (is_claimed || !is_present) {
     holds_a_point_ = is_claimed || must_hold_latest;
     begin_anew(view);
+    note_.origin.is_new = is_claimed;
+    if (!is_claimed) replica_.origin.end();
   }
-  if (!is_present || note_.lineage == 0) draw(view);
+  if (is_claimed || !is_present || note_.lineage == 0) draw(view);
   if (named_point()) note_.claim = claim_sum();
 }
 
@@ -104,7 +105,7 @@ Task<bool> Lineage::check_named_point(const VolumeView& view, Duration patience)
   try {
     const std::optional<VolumeAtPoint> found = co_await content_.find(view, point, patience);
     if (!found) co_return false;
-    difference = co_await content_.compare(view, found);
+    difference = co_await begin_check(replica_, content_, view, *found, patience);
   } catch (const Error& error) {
     if (!is_final(error)) throw;
     difference = error.what();

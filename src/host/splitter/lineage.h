@@ -3,7 +3,7 @@
 // A lineage is a random number for one primary with one state directory. The log has that of the last
 // attachment, so that disk is known without a read, unless its note is behind the log, as on a clone or a
 // reverted host. Any other must hold `latest` or the point that its operator has named, which all of its
-// content has to show. Or else the operator must consent.
+// content has to show: for the latter, see origin_start.h. Or else the operator must consent.
 #pragma once
 
 #include "host/splitter/content_check.h"
@@ -24,7 +24,7 @@ class Lineage {
   // After an attachment, and before the disk is served. Throws kExists if it must be claimed anew.
   Task<> confirm();
 
-  // The disk was taken because all of it equalled a point.
+  // The disk was taken because it equalled a point, or is being checked against one or filled from one.
   bool holds_a_point() const { return holds_a_point_; }
 
  private:

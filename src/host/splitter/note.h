@@ -4,6 +4,7 @@
 #include "host/splitter/dirty_map.h"
 #include "host/splitter/sighting.h"
 #include "protocol/log_messages.h"
+#include "protocol/origin_messages.h"
 
 namespace varve::splitter {
 
@@ -40,6 +41,20 @@ struct RollbackPromise {
   bool has_begun = false;    // This primary has been changed for it, or has finished its part.
   uint64_t declared_as = 0;  // Its token since the log lost that decision.
   Timestamp target_time;     // From the decision. A log that has lost `target` may use that position again.
+};
+
+// The numbers are stored.
+enum class OriginStage : uint8_t { kEnded, kFilling, kChecking, kRefuted };
+
+// See origin_disk.h.
+struct OriginNote {
+  OriginStage stage = OriginStage::kEnded;
+  Origin point;
+  uint64_t disk = 0;            // A checksum of the identity of the primary that this is about.
+  uint64_t map = 0;             // As in its PendingChanges. Zero once the map and the pin are gone.
+  uint64_t most_pending = 0;    // A map with more bytes is an old copy.
+  bool is_new = false;          // The disk has not been served since.
+  bool has_own_writes = false;  // It came with writes that no log has.
 };
 
 // What 0.1.0 kept in place of a Sighting. open_note() turns it into one.
@@ -111,6 +126,8 @@ struct Note {
 
   // Set while the log knows that an operator may order this splitter to go on alone.
   bool may_bypass = false;
+
+  OriginNote origin;
 
   // Returns whether that changes anything.
   bool forbid_going_alone() {

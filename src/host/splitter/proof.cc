@@ -79,7 +79,8 @@ Task<Verdict> Proof::judge(Primary& primary, const DirtyMap& dirty, const Volume
 // The traces of our own writes hide anyone else's, unless the splitter read them after its last.
 Change Proof::judge_traces(const VolumeView& view) const {
   const auto is_last = [&](const std::optional<Traces>& traces, WriteId write) {
-    return traces && !note_.ahead && !note_.resizing_to && view.state.last_change() <= write;
+    return traces && !note_.ahead && !note_.resizing_to && note_.origin.stage != OriginStage::kFilling &&
+           view.state.last_change() <= write;
   };
   if (is_last(note_.sighting.traces, note_.synced.write))
     return change_between(*note_.sighting.traces, traces_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/splitter/follow.h"
+#include "host/splitter/origin_start.h"
 #include "host/splitter/stall_watch.h"
 
 namespace varve::splitter {
@@ -171,6 +172,7 @@ Task<> Protection::join() {
   const std::vector<Range> in_doubt =
       co_await replica_.judge_primary(view, may_start_alone() ? patience() : 4 * kPatience);
   if (!is_serving()) co_await opener_.lineage().confirm();
+  if (note_.origin.is_new) co_await narrow_copy(replica_, view, opener_.lineage().holds_a_point(), kPatience);
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view, note_.epoch, [this](Epoch epoch) {
     note_.epoch = epoch;
     return replica_.ledger.save();
@@ -218,7 +220,7 @@ Task<> Protection::save_and_serve() {
   if (!is_serving() && replica_.is_reconciled()) note_.resizing_to.reset();
   if (!is_serving() && !note_.added_data.empty())
     replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
-  note_.stopped = false;
+  note_.stopped = note_.origin.is_new = false;
   co_await replica_.ledger.save();
   if (is_serving()) co_return;
   stage_ = knows_last_write() ? Stage::kServing : Stage::kServingUnjoined;

@@ -21,8 +21,8 @@ constexpr Duration kSoon = 5min;
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
 bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
-  const bool differs =
-      has_to_copy() || replica_.path.is_alone() || unreported_bypass() || view.state.size != size;
+  const bool differs = has_to_copy() || replica_.path.is_alone() || unreported_bypass() ||
+                       view.state.size != size || note_.origin.is_new;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
   if (differs) lapse();
   if (view.state.size != size) {
@@ -44,9 +44,16 @@ void Protection::lapse() {
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
   has_found_difference_ = has_found_difference_ || note_.outside_change;
+  const OriginDisk& origin = replica_.origin;
+  details.is_unchecked = origin.is_checking();
+  details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
+  details.unfilled_disk = origin.is_filling() ? origin.disk_id() : 0;
+  has_found_difference_ = has_found_difference_ || details.fails_check;
   details.differs = has_found_difference_;
-  const bool was_compared = !is_serving() && opener_.lineage().holds_a_point() && !note_.comparison.has_cause;
-  details.forestalls_comparison = replica_.ledger.dirty().all() && !was_compared;
+  const bool was_compared = !is_serving() && (opener_.lineage().holds_a_point() || note_.origin.is_new) &&
+                            !note_.comparison.has_cause;
+  details.forestalls_comparison =
+      (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared && !details.fails_check;
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};

@@ -162,8 +162,10 @@ void Protection::report_check() {
 Task<> Protection::send_check(Acknowledged acknowledged) {
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
-  const Checked checked{
-      .noted = reported_, .withdrawn_until = replica_.withdrawn_until, .acknowledged = acknowledged};
+  const Checked checked{.noted = reported_,
+                        .withdrawn_until = replica_.withdrawn_until,
+                        .acknowledged = acknowledged,
+                        .whole_disk = replica_.origin.whole_disk()};
   Record record = make_record(RecordKind::kChecked, encode(checked));
   if (replica_.shared)
     record.offset =

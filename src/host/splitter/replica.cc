@@ -18,9 +18,9 @@ VolumeName VolumeName::parse(std::string_view text) {
 Replica::Replica(Host& shared, VolumeName of, Primary& on)
     : host(shared),
       name(std::move(of)),
-      primary(on),
       ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume), host.volumes),
-      sentry(primary),
+      sentry(on),
+      origin(on, host, fmt::format("{}@{}.pending", name.group, name.volume), ledger, sentry),
       path(primary, ledger, sentry) {}
 
 void Replica::distrust(Objection why) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/splitter/host.h"
+#include "host/splitter/origin_disk.h"
 #include "host/splitter/proof.h"
 
 namespace varve::splitter {
@@ -17,7 +18,16 @@ struct VolumeName {
 };
 
 // What needs an operator on the host, the most pressing first.
-enum class Trouble : uint8_t { kRollback, kUnnamed, kCopy, kState, kOtherWriter, kBadSector, kComparison };
+enum class Trouble : uint8_t {
+  kRollback,
+  kUnnamed,
+  kFill,
+  kCopy,
+  kState,
+  kOtherWriter,
+  kBadSector,
+  kComparison
+};
 
 class Replica {
  public:
@@ -80,9 +90,10 @@ class Replica {
 
   Host& host;
   const VolumeName name;
-  Primary& primary;
   Ledger ledger;
   Sentry sentry;
+  OriginDisk origin;
+  Primary& primary = origin;
   WritePath path;
   bool has_another_primary = false;     // Than the note was written for.
   bool was_changed_while_away = false;  // As this start has found.

@@ -22,6 +22,7 @@ Task<> keep_for_recheck(Replica& replica, Position at, std::span<const Range> ra
 Task<> Replica::open() {
   co_await primary.wait_until_open();
   co_await ledger.load(primary.size());
+  co_await origin.open();
   Note& note = ledger.note();
   // Release 0.3.0 stored only the first line of an identity.
   if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();

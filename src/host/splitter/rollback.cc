@@ -4,7 +4,6 @@
 
 #include "host/splitter/digest_check.h"
 #include "host/splitter/verify.h"
-#include "stored/format/recipe.h"
 
 namespace varve::splitter {
 namespace {
@@ -352,20 +351,7 @@ Task<> Rollback::put_back(uint64_t token, RollbackPart part) {
 }
 
 Task<> Rollback::put_back(const Digests& reply) {
-  std::vector<Record> changes;
-  Bytes content = reply.content;
-  for (const Digest& digest : reply.digests) {
-    const auto [offset, length] = digest.range;
-    if (digest.kind == Digest::Kind::kZeros) {
-      changes.push_back(make_zero(offset, length));
-      continue;
-    }
-    if (length > content.size() ||
-        piece_checksum(content.slice(0, length)) != sum_at(reply, digest.first_sum))
-      throw Error(ErrorCode::kUnavailable, "history was damaged on its way to this host");
-    changes.push_back(make_write(offset, content.slice(0, length)));
-    content = content.slice(length);
-  }
+  const std::vector<Record> changes = changes_in(reply);
   co_await parallel_for(changes.size(), kRunsAtOnce, [&](size_t index) -> Task<> {
     const Record& change = changes[index];
     progress_.progress = std::min(progress_.progress + change.length, progress_.total);

@@ -25,6 +25,9 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
   host_.inherited = options.inherited;
+  host_.fills = options.fills;
+  host_.checked_first = options.checked_first;
+  host_.older_fills = options.older_fills;
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
     ++host_.volumes_in[name.group];

@@ -27,6 +27,10 @@ struct SplitterOptions {
   std::set<std::string> inherited;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
   std::map<std::string, std::string> claims;  // By GROUP or GROUP/VOLUME: the point that its disks hold.
+  // They are to be filled from it instead. A claim may then be GROUP/VOLUME@POINT, of another volume.
+  bool fills = false;
+  uint64_t checked_first = 64 * kMiB;            // So much of a claim is checked before its disk is served.
+  std::map<std::string, OlderFill> older_fills;  // By GROUP/VOLUME.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};
 };

@@ -36,6 +36,7 @@ Task<> Volume::start() {
   const Defer release_clients([this] { started_.set(); });
   co_await protection_.start();
   rechecking_.spawn(rechecker_.run());
+  co_await origin_work_.start();
   co_await rollback_.start();
 }
 
@@ -44,7 +45,8 @@ Task<> Volume::stop() {
   rollback_.stop();
   if (replica_.other_writer != 0)  // No splitter may be there to hear of its close.
     replica_.ask_for_comparison("another program has its primary open for writing");
-  return protection_.stop();
+  co_await origin_work_.stop();
+  co_await protection_.stop();
 }
 
 bool Volume::is_stalled() const {

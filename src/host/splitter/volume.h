@@ -1,6 +1,7 @@
 // One protected volume, as its clients and its administrators see it.
 #pragma once
 
+#include "host/splitter/origin_work.h"
 #include "host/splitter/recheck.h"
 #include "host/splitter/rollback.h"
 
@@ -68,6 +69,7 @@ class Volume : public nbd::Export {
   Semaphore reshaping_{1};  // Held by a resize or a rollback.
   Rollback rollback_;
   Rechecker rechecker_{replica_, protection_};
+  OriginWork origin_work_{replica_, protection_};
   Scope rechecking_;
 };
 

@@ -4,7 +4,9 @@
 #include "base/util/units.h"
 #include "node/admin/host_register.h"
 #include "node/admin/membership.h"
+#include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/burial.h"
+#include "protocol/origin_messages.h"
 
 namespace varve {
 namespace {
@@ -150,7 +152,19 @@ Task<Done> AdminService::delete_group(DeleteGroupRequest request) {
   const GroupInfo& group = request.group;
   check_name("group", group.name);
   const auto listed = co_await load<GroupInfo>(parts_.kv, group_key(group.name));
-  if (listed.value.id == group.id) co_await parts_.logs.delete_group(listed.value, request.hosts);
+  if (listed.value.id != group.id) co_return Done{};
+  const StoredBookmarks stored = co_await load_bookmarks(parts_.kv, group.id);
+  for (const Bookmark& bookmark : stored.value.bookmarks) {
+    if (!bookmark.pinned || !bookmark.name.starts_with(kFillPinBegins)) continue;
+    throw Error(
+        ErrorCode::kFailed,
+        "{0} is not deleted, since a disk is being filled from it. Wait for that, or abandon that disk "
+        "with `varve bookmark unpin {0} {1}`",
+        group.name, bookmark.name);
+  }
+  KvTransaction removal;
+  removal.expect.emplace_back(bookmarks_key(group.id), stored.revision);
+  co_await parts_.logs.delete_group(listed.value, request.hosts, std::move(removal));
   co_return Done{};
 }
 

@@ -68,6 +68,8 @@ json describe_volumes(const GroupReport& group) {
                     {"state", phase_name(volume.phase)},
                     {"condition", volume_condition(group, volume, alerts.contains(volume.name))},
                     {"attached", volume.attached},
+                    {"filling", volume.is_filling},
+                    {"checking", volume.unchecked_since.has_value()},
                     {"splitter", presence_name(group, volume)},
                     {"last_clean", last_clean_or_null(alerts, volume.name)}});
   }

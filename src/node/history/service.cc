@@ -32,7 +32,7 @@ uint64_t check_of(const DigestVolumeRequest& request) {
 
 void require_sound(const DigestVolumeRequest& request) {
   const std::vector<Range>& ranges = request.ranges;
-  if (request.back_to != Position{} && ranges.size() != 1)
+  if (request.back_to != Position{} && !request.is_exact && ranges.size() != 1)
     throw Error(ErrorCode::kUsage, "a rollback's pass has one range");
   uint64_t end = 0;
   for (const Range& range : ranges) {
@@ -64,6 +64,10 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
                                    });
   server.handle<FindPointRequest>({Role::kHost}, std::bind_front(&HistoryService::find_point, this));
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
+  server.handle<PinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::pin_origin, this));
+  server.handle<UnpinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::unpin_origin, this));
+  server.handle<ReadOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::read_origin, this));
+  server.handle<ListChangesRequest>({Role::kHost}, std::bind_front(&HistoryService::list_changes, this));
   tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));
 }
 
@@ -103,6 +107,14 @@ Task<std::optional<VolumeAtPoint>> HistoryService::find_point(Identity caller, F
 }
 
 Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest request) {
+  if (const std::optional<Origin>& origin = request.origin) {
+    if (request.group != origin->group || request.volume != origin->volume ||
+        request.at != origin->position || !request.is_exact ||
+        (request.back_to != Position{} && request.back_to != request.at))
+      throw Error(ErrorCode::kUsage, "that pass is not over its origin");
+    co_await open_origin(caller, *origin);
+    caller.role = Role::kNode;
+  }
   const LogStatus log =
       co_await admit(caller, request.group, request.volume, std::max(request.at, request.back_to));
   auto known = digesting_.find(request.pass);
@@ -207,6 +219,7 @@ Task<> HistoryService::drop_idle_passes() {
   std::erase_if(digesting_, [](const auto& entry) {
     return now() - entry.second.used > (entry.second.pass ? kDigestPassLifetime : kPassLifetime);
   });
+  std::erase_if(origins_, [](const auto& entry) { return now() - entry.second->used > kPassLifetime; });
   for (LastUsed& last : last_used_) {
     if (now() - last.used > kPassLifetime / 4) last = {};
   }

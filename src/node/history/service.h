@@ -1,4 +1,4 @@
-// A node's answers to protocol/history_messages.h.
+// A node's answers to protocol/history_messages.h and, in origins.cc, to protocol/origin_messages.h.
 #pragma once
 
 #include <list>
@@ -44,6 +44,23 @@ class HistoryService {
     Instant used;
   };
 
+  struct OpenOrigin {
+    OpenOrigin(std::shared_ptr<Archive> in, std::string group, ClusterClient& cluster)
+        : archive(std::move(in)), source(*archive, std::move(group), &cluster) {}
+
+    std::shared_ptr<Archive> archive;
+    Source source;
+    Semaphore turn{1};
+    std::unique_ptr<Moment> moment;
+    Instant used;
+  };
+
+  Task<Origin> pin_origin(Identity caller, PinOriginRequest request);
+  Task<Done> unpin_origin(Identity caller, UnpinOriginRequest request);
+  Task<std::shared_ptr<Moment>> open_origin(const Identity& caller, const Origin& origin);
+  Task<OriginBytes> read_origin(Identity caller, ReadOriginRequest request);
+  Task<ChangedRanges> list_changes(Identity caller, ListChangesRequest request);
+
   Task<LogStatus> admit(const Identity& caller, const std::string& group, VolumeId volume, Position position);
   Task<Digests> digest_volume(Identity caller, DigestVolumeRequest request);
   Task<std::optional<VolumeAtPoint>> find_point(Identity caller, FindPointRequest request);
@@ -67,6 +84,7 @@ class HistoryService {
       last_used_;           // Without a check and with one: they outlive the pauses between volumes.
   std::list<Pass> passes_;  // The latest first.
   std::map<uint64_t, Digesting> digesting_;  // By DigestVolumeRequest::pass.
+  std::map<std::pair<GroupId, Position>, std::shared_ptr<OpenOrigin>> origins_;
   Semaphore volume_reads_{16};
   Semaphore object_bytes_{256 * kMiB};
   Scope tasks_;

@@ -84,12 +84,12 @@ class RunningLogService : public LogService {
     }
   }
 
-  Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts) override {
+  Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts,
+                      KvTransaction removal) override {
     const auto listed = co_await load<GroupInfo>(context_.kv, group_key(group.name));
     if (listed.value.id != group.id) throw Error(ErrorCode::kNotFound, "there is no group {}", group.name);
     const auto last = co_await load<Placement>(context_.kv, placement_key(group.id));
     co_await end_log(group, last.value.open);
-    KvTransaction removal;
     removal.expect.emplace_back(placement_key(group.id), last.revision);
     removal.expect.emplace_back(group_key(group.name), listed.revision);
     removal.changes.push_back({group_key(group.name)});

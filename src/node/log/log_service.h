@@ -39,7 +39,9 @@ class LogService : public LedLogs {
   virtual Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
 
   // Unlists the group and drops its log, in one transaction with `also`.
-  virtual Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts) = 0;
+  // `removal` has what else etcd must show at that instant.
+  virtual Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts,
+                              KvTransaction removal) = 0;
 };
 
 }  // namespace varve

@@ -2,7 +2,6 @@
 
 #include "node/ship/batcher.h"
 #include "node/ship/bookmarks.h"
-#include "protocol/fill_messages.h"
 
 namespace varve {
 namespace {
@@ -219,21 +218,12 @@ class NodeShipper : public Shipper, Sender {
           co_await publish_soon(*group);
           co_return bookmark;
         });
-    server.handle<EndFillRequest>(kOperatorsAndUp, [this](Identity, EndFillRequest request) -> Task<Done> {
-      const auto group = find(request.group);
-      const PinBookmarkRequest release{.name = fill_bookmark(request.secret), .pinned = false};
-      const DeleteBookmarkRequest removal{.name = release.name};
-      co_await bookmarks_.pin(group->log().group(), release);
-      co_await bookmarks_.remove(group->log().group(), removal);
-      co_await publish_soon(*group);
-      co_return Done{};
-    });
     server.handle<ConfirmBucketRequest>(kOperatorsAndUp,
                                         [this](Identity, ConfirmBucketRequest) -> Task<Done> {
                                           co_await tenancy_.refuse_if_superseded();
                                           co_return Done{};
                                         });
-    server.handle<DeleteBookmarkRequest>({Role::kAdmin},
+    server.handle<DeleteBookmarkRequest>({Role::kNode, Role::kAdmin},
                                          [this](Identity, DeleteBookmarkRequest request) -> Task<Done> {
                                            const auto group = find(request.group);
                                            co_await bookmarks_.remove(group->log().group(), request);

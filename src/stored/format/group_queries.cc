@@ -38,6 +38,7 @@ std::vector<Outage> GroupState::unproven_stretches() const {
   for (const auto& [id, volume] : volumes) {
     if (volume.doubt != Doubt::kNone) insert_stretch(stretches, {volume.doubted_since});
     if (volume.rechecked_since) insert_stretch(stretches, {*volume.rechecked_since});
+    if (volume.unchecked_since) insert_stretch(stretches, {*volume.unchecked_since});
     if (volume.may_start_alone) insert_stretch(stretches, {volume.clean_at});
   }
   return stretches;

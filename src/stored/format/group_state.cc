@@ -69,6 +69,12 @@ void leave_unproven(GroupState& state, Timestamp from, Timestamp to) {
   insert_within(state.unproven, from, to, kMaxUnproven);
 }
 
+// Nothing will tell any more whether its disk held its origin.
+void abandon_check(GroupState& state, VolumeState& volume) {
+  if (const auto since = std::exchange(volume.unchecked_since, std::nullopt))
+    leave_unproven(state, *since, state.time + 1ns);
+}
+
 // Nobody can vouch for the volume any more. What waited for that, up to `last`, waits for an operator.
 void withhold(GroupState& state, VolumeState& volume, Timestamp last) {
   const Timestamp settled = volume.settled_until(state.time);
@@ -126,6 +132,9 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     Timestamp from = volume.settled_until(time);
     if (details.found_loss && volume.doubt != Doubt::kNone) from = std::min(from, volume.doubted_since);
     if (details.found_by_recheck) from = std::min(from, volume.rechecked_since.value_or(from));
+    if (details.fails_check)
+      from = std::min(from, std::exchange(volume.unchecked_since, std::nullopt).value_or(from));
+    if (details.is_unchecked) volume.unchecked_since = volume.unchecked_since.value_or(time);
     if (const auto& change = details.outside_change) {
       const bool was_cut_off = change->may_precede_silence && time < volume.silent_until + kLongestUnchecked;
       const Timestamp checked = was_cut_off ? volume.silent_from : volume.clean_at;
@@ -151,6 +160,19 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
   }
   volume.end_doubt();
   volume.awaits_repair = false;
+  if (details.unfilled_disk != 0) {
+    volume.unfilled_disk = details.unfilled_disk;
+    volume.is_filling = true;
+  }
+}
+
+// Returns whether that ends a fill or a check.
+bool note_whole_disk(VolumeState& volume, uint64_t disk) {
+  if (disk == 0 || (disk != volume.unfilled_disk && !volume.unchecked_since)) return false;
+  if (disk == volume.unfilled_disk) volume.unfilled_disk = 0;
+  volume.is_filling = false;
+  volume.unchecked_since.reset();
+  return true;
 }
 
 Lapse lapse_of(const Record& record) {
@@ -175,7 +197,10 @@ void attach(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
   volume.host = details.host;
   volume.session = details.session;
-  volume.lineage = details.lineage;
+  if (std::exchange(volume.lineage, details.lineage) != details.lineage) {
+    abandon_check(state, volume);
+    volume.is_filling = false;
+  }
   volume.attached = true;
   volume.is_replaced = false;
   if (volume.clean_at == Timestamp{})
@@ -232,6 +257,7 @@ void retire(GroupState& state, const Record& record) {
   if (volume.is_awaited()) lapse(state, volume, record.time - 1ns);
   if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, record.time);
   if (volume.rechecked_since) leave_unproven(state, *volume.rechecked_since, record.time);
+  abandon_check(state, volume);
   if (volume.attached && !record.payload.empty() && decode<Session>(record.payload) == volume.session) {
     if (state.left_serving.size() == kMaxVolumesInGroup) state.left_serving.erase(state.left_serving.begin());
     state.left_serving.push_back(volume.session);
@@ -376,7 +402,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       if (record.offset != 0) note_other_writer(state, record);
-      return record.offset != 0;
+      return note_whole_disk(volume, checked.whole_disk) || record.offset != 0;
     }
     case RecordKind::kDetach:
       volume.attached = false;
@@ -505,6 +531,7 @@ void GroupState::lose_volume(VolumeId volume, std::optional<Timestamp> spares_un
     lost.doubt = Doubt::kStrong;
   }
   lapse(*this, lost, time, {.found_loss = true, .spares_until = spares_until});
+  abandon_check(*this, lost);
   lost.session = {};
   lost.attached = false;
 }

@@ -99,6 +99,10 @@ struct VolumeState {
   uint64_t splitter = 0;                // Names the host and the state directory of the last attachment.
   bool may_bypass = false;              // As in its last Vouch.
 
+  std::optional<Timestamp> unchecked_since;  // Its disk is not yet shown to have held its origin then.
+  uint64_t unfilled_disk = 0;                // As in the last Lapse that had one, until that disk is whole.
+  bool is_filling = false;                   // That disk is the present one.
+
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
 

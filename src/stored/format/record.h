@@ -174,6 +174,7 @@ struct Checked {
   Unused overwritten;
   Unused host_time;
   std::optional<Acknowledged> acknowledged;  // A splitter before 0.4.0 does not say.
+  uint64_t whole_disk = 0;  // A checksum of its primary's identity, unless that is being filled or checked.
 };
 
 // Someone else has changed the primary, or put another in its place.
@@ -203,6 +204,11 @@ struct Lapse {
 
   // The splitter has bypassed the log, with all its volumes of the group. The gap begins no later than this.
   std::optional<Timestamp> bypassed_at;
+
+  // For a disk that is served on the word of `protect --from`: see host/splitter/origin_disk.h.
+  bool is_unchecked = false;   // Moments from here on are unproven until the check ends.
+  bool fails_check = false;    // It begins where that check did.
+  uint64_t unfilled_disk = 0;  // As Checked's `whole_disk`, of one that is being filled.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -133,6 +133,7 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     keep_newest_until(volume.clean_at);  // Its primary may turn out to have been changed since.
     if (volume.doubt != Doubt::kNone) keep_newest_until(volume.doubted_since);
     if (volume.rechecked_since) keep_newest_until(*volume.rechecked_since);
+    if (volume.unchecked_since) keep_newest_until(*volume.unchecked_since);
   }
   for (const RetentionTier& tier : policy.keep) {
     for (const GroupState* view : {&vouched, &lenient}) {

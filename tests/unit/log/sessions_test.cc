@@ -147,7 +147,7 @@ TEST(Sessions, ADeletedGroupEndsItsAttachmentsAndFreesItsJournals) {
     TestHost host(cluster);
     co_await host.attach();
     const LogStatus status = co_await cluster.status();
-    co_await cluster.machine("n1").running->logs->delete_group(status.group, {});
+    co_await cluster.machine("n1").running->logs->delete_group(status.group, {}, {});
     co_await sleep_for(6s);
     EXPECT_EQ(co_await failure_of(host.write()), ErrorCode::kNotFound);
     for (const NodeName& node : status.copies)
@@ -182,13 +182,13 @@ void delete_group_whose_holders_lack_etcd(bool are_out_of_reach) {
     }
     LogService& deleter = *cluster.machine(*others.begin()).running->logs;
     if (are_out_of_reach) {
-      EXPECT_EQ(co_await failure_of(deleter.delete_group(old.group, {})), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(deleter.delete_group(old.group, {}, {})), ErrorCode::kUnavailable);
       EXPECT_TRUE(co_await cluster.kv->get(group_key("g"))) << "its writes would be dropped";
       co_await host.write();
       cluster.network.heal();
       co_await sleep_for(1s);
     }
-    co_await deleter.delete_group(old.group, {});
+    co_await deleter.delete_group(old.group, {}, {});
     const LogStatusRequest quick{.group = old.group.id, .quick = true};
     const auto refusal = co_await failure_of(cluster.admin_rpc.call(old.leader + ":1", quick, 1s));
     EXPECT_TRUE((co_await failure_of(with_timeout(20s, "a write", host.write()))).has_value())
@@ -208,10 +208,10 @@ TEST(Sessions, AGroupWhoseNodesAreDeadIsDeletedOnceTheyAreRemoved) {
     const GroupInfo group = (co_await cluster.status()).group;
     for (const NodeName node : {"n1", "n2"}) cluster.kill(node);
     LogService& deleter = *cluster.machine("n3").running->logs;
-    EXPECT_EQ(co_await failure_of(deleter.delete_group(group, {})), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(deleter.delete_group(group, {}, {})), ErrorCode::kUnavailable);
     for (const NodeName node : {"n1", "n2"}) co_await cluster.unlist(node);
     co_await sleep_for(1s);
-    co_await deleter.delete_group(group, {});
+    co_await deleter.delete_group(group, {}, {});
     EXPECT_FALSE(co_await cluster.kv->get(group_key("g")));
   });
 }

@@ -1,0 +1,264 @@
+#include "host/splitter/origin_disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/util/defer.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr Duration kPatience = 1min;
+constexpr uint64_t kFetchGrain = 64 * kKiB;
+constexpr uint64_t kLongestPart = kMiB;
+constexpr size_t kReadsAtOnce = 16;
+constexpr uint64_t kHostsReplacedBytes = 256 * kMiB;
+
+// They take about 100 MB. Past that, writes that would add more wait for the fill or the check.
+constexpr size_t kMostInMap = 2'000'000;
+
+std::vector<Range> in_parts(const std::vector<Range>& ranges) {
+  std::vector<Range> parts;
+  for (const Range& range : ranges) {
+    for (uint64_t at = range.offset; at < range.end(); at += kLongestPart)
+      parts.push_back(Range{at, kLongestPart}.within(range));
+  }
+  return parts;
+}
+
+Task<> apply_unanswered(Primary& disk, std::vector<Edit> edits) {
+  const auto line = std::make_shared<AnswerLine>();
+  return disk.apply({std::move(edits), line, line->join({}, nullptr)});
+}
+
+}  // namespace
+
+bool is_final(const Error& error) {
+  return error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained ||
+         error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotFound ||
+         error.code() == ErrorCode::kUsage;
+}
+
+OriginDisk::OriginDisk(Primary& disk, Host& host, std::string file, Ledger& ledger, Sentry& sentry)
+    : disk_(disk),
+      cluster_(host.cluster),
+      note_(ledger.note().origin),
+      sentry_(sentry),
+      map_(host.state, std::move(file)),
+      replaced_(kHostsReplacedBytes / host.volumes) {}
+
+Task<> OriginDisk::open() {
+  disk_id_ = checksum(Bytes(disk_.identity())) | 1;
+  if (!is_filling() && !is_checking()) co_return;
+  has_map_ = co_await map_.load(note_.map) && map_->bytes <= note_.most_pending;
+  if (is_filling() && disk_.size() < note_.point.size) has_map_ = false;
+  if (is_checking() && !has_map_) end(OriginStage::kRefuted);
+}
+
+Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pending) {
+  const uint64_t map = runtime().random() | 1;
+  if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending));
+  has_map_ = true;
+  note_ = {.stage = stage,
+           .point = std::move(origin),
+           .disk = disk_id_,
+           .map = map,
+           .most_pending = map_->bytes,
+           .is_new = true};
+}
+
+void OriginDisk::end(OriginStage stage) {
+  note_.stage = stage;
+  replaced_.forget({0, kMaxVolumeSize});
+  changed_.notify();
+}
+
+Task<> OriginDisk::stop() {
+  is_stopped_ = true;
+  return changes_.join();
+}
+
+std::vector<Range> OriginDisk::pending_in(const std::vector<Range>& ranges) const {
+  invariant(has_map_, "a disk whose map is lost is not used");
+  RangeSet pending;
+  for (const Range& range : ranges) {
+    for (const Range& part : map_->ranges.parts_in(range)) pending.add(part);
+  }
+  return pending.parts_in({0, UINT64_MAX});
+}
+
+Task<Bytes> OriginDisk::read(uint64_t offset, size_t length) {
+  return is_filling() ? fetch_and_read({offset, length}, false) : disk_.read(offset, length);
+}
+
+Task<Bytes> OriginDisk::scan(uint64_t offset, size_t length) {
+  return is_filling() ? fetch_and_read({offset, length}, true) : disk_.scan(offset, length);
+}
+
+Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
+  std::vector<Range> wanted = pending_in({range});
+  for (Range& part : wanted)
+    part = Range::between(part.offset / kFetchGrain * kFetchGrain,
+                          (part.end() + kFetchGrain - 1) / kFetchGrain * kFetchGrain);
+  co_await fetch(std::move(wanted));
+  if (is_scan) co_return co_await disk_.scan(range.offset, range.length);
+  co_return co_await disk_.read(range.offset, range.length);
+}
+
+// An unfilled range counts as data. Only a little of it is given, since the fill may soon find it a hole.
+Task<std::vector<nbd::Extent>> OriginDisk::extents(Range range, size_t at_most) {
+  if (is_filling()) {
+    for (uint64_t length = kLongestPart; length / 2 < range.length || length == kLongestPart; length *= 2) {
+      const std::vector<Range> pending = pending_in({Range{range.offset, length}.within(range)});
+      if (pending.empty()) continue;
+      if (pending.front().offset == range.offset)
+        co_return std::vector{nbd::Extent{pending.front().length, false}};
+      range = Range::between(range.offset, pending.front().offset);
+    }
+  }
+  co_return co_await disk_.extents(range, at_most);
+}
+
+Task<Range> OriginDisk::prepare_resize(uint64_t size) {
+  if (is_filling() && size < note_.point.size)
+    throw Error(ErrorCode::kFailed, "it cannot shrink until it has been filled: see `varve wait --filled`");
+  return disk_.prepare_resize(size);
+}
+
+Task<Bytes> OriginDisk::read_origin(std::vector<Range> ranges) {
+  const ReadOriginRequest request{note_.point, std::move(ranges)};
+  for (bool has_waited = false;; co_await sleep_for(1s)) {
+    try {
+      const OriginBytes reply = co_await cluster_.call_any_able(request, kPatience, Lane::kBulk);
+      if (checksum(reply.content) == reply.checksum) co_return reply.content;
+    } catch (const Error& error) {
+      // A cluster that has lost its groups gets them back from the bucket.
+      if (is_final(error) && error.code() != ErrorCode::kNotFound) throw;
+      if (!std::exchange(has_waited, true))
+        spdlog::warn("a read of {} waits: {}", request.origin.group, error.what());
+    }
+  }
+}
+
+Task<> OriginDisk::fetch(std::vector<Range> ranges) {
+  std::vector<std::vector<Range>> requests;
+  for (uint64_t bytes = 0; const Range& part : in_parts(pending_in(ranges))) {
+    if (requests.empty() || requests.back().size() == kMostOriginRanges ||
+        bytes + part.length > kMostOriginBytes) {
+      requests.emplace_back();
+      bytes = 0;
+    }
+    bytes += requests.back().emplace_back(part).length;
+  }
+  co_await parallel_for(requests.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    Bytes rest = co_await read_origin(requests[index]);
+    std::vector<Record> records;
+    for (const auto [offset, length] : requests[index]) {
+      const Bytes content = std::exchange(rest, rest.slice(length)).slice(0, length);
+      records.push_back(is_all_zero(content) ? make_zero(offset, length) : make_write(offset, content));
+    }
+    co_await fill(std::move(records));
+  });
+}
+
+// A cancelled edit may still land, so its range must stay reserved, and its caller may only stop waiting.
+Task<> OriginDisk::to_the_end(Task<> change) {
+  const Promise<> done;
+  changes_.spawn(deliver(std::move(change), done));
+  return done.get();
+}
+
+Task<std::vector<Range>> OriginDisk::reserve(std::vector<Range> ranges) {
+  const auto is_taken = [this](Range range) { return !reserved_.parts_in(range).empty(); };
+  while (std::ranges::any_of(ranges, is_taken)) co_await changed_.wait();
+  ranges = pending_in(ranges);
+  for (const Range& range : ranges) reserved_.add(range);
+  co_return ranges;
+}
+
+void OriginDisk::release(const std::vector<Range>& ranges) {
+  for (const Range& range : ranges) reserved_.remove(range);
+  changed_.notify();
+}
+
+Task<> OriginDisk::edit_raw(std::vector<Edit> edits) {
+  sentry_.before_edits({});
+  const Defer ended([this] { sentry_.after_edits({}, true); });
+  co_await apply_unanswered(disk_, std::move(edits));
+  co_await disk_.sync();  // For a file's times.
+}
+
+Task<> OriginDisk::fill(std::vector<Record> records) {
+  if (is_stopped_) throw Error(ErrorCode::kUnavailable, "its splitter is stopping");
+  if (is_filling()) co_await to_the_end(fill_now(std::move(records)));
+}
+
+Task<> OriginDisk::fill_now(std::vector<Record> records) {
+  std::vector<Range> ranges;
+  std::ranges::transform(records, std::back_inserter(ranges), changed_by);
+  ranges = co_await reserve(ranges);
+  const Defer released([&] { release(ranges); });
+  if (ranges.empty()) co_return;
+  std::vector<Edit> edits;
+  for (const Record& record : records) {
+    for (const auto [offset, length] : map_->ranges.parts_in(changed_by(record))) {
+      edits.push_back({record.kind == RecordKind::kZero
+                           ? make_zero(offset, length)
+                           : make_write(offset, record.payload.slice(offset - record.offset, length))});
+    }
+  }
+  co_await edit_raw(std::move(edits));
+  co_await note_filled(ranges);
+}
+
+Task<> OriginDisk::note_filled(std::vector<Range> ranges) {
+  if (ranges.empty()) co_return;
+  PendingChange change{.removed = std::move(ranges)};
+  co_await map_.commit(std::move(change));
+  note_.most_pending = map_->bytes;
+}
+
+Task<> OriginDisk::apply(EditBatch batch) {
+  if (!is_filling() && !is_checking()) return disk_.apply(std::move(batch));
+  std::vector<Range> ranges;
+  for (const Edit& edit : batch.edits) ranges.push_back(changed_by(edit.record));
+  ranges = pending_in(ranges);
+  if (ranges.empty()) return disk_.apply(std::move(batch));
+  if (is_filling()) return write_unfilled(std::move(batch), std::move(ranges));
+  return write_unchecked(std::move(batch), std::move(ranges));
+}
+
+Task<> OriginDisk::wait_for_room() {
+  while ((is_filling() || is_checking()) && map_->ranges.count() + map_->sums.size() > kMostInMap)
+    co_await changed_.wait_for(100ms);
+}
+
+Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
+  co_await wait_for_room();
+  ranges = co_await reserve(ranges);
+  const Defer released([&] { release(ranges); });
+  co_await apply_unanswered(disk_, std::move(batch.edits));
+  co_await note_filled(ranges);
+  batch.line->note_durable(batch.place);
+}
+
+// A write must not fail for the check's sake, so the check fails in its place.
+Task<> OriginDisk::write_unchecked(EditBatch batch, std::vector<Range> ranges) {
+  co_await wait_for_room();
+  PendingChange change{.removed = in_parts(ranges)};
+  try {
+    co_await parallel_for(change.removed.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+      const Range part = change.removed[index];
+      const Bytes before = co_await disk_.read(part.offset, part.length);
+      if (is_checking()) replaced_.keep(part.offset, before);
+      change.sums.push_back(OverwrittenSum::of(part.offset, before));
+    });
+    // The check may have covered them meanwhile, and ended.
+    if (is_checking() && !pending_in(ranges).empty()) co_await map_.commit(std::move(change));
+  } catch (const Error& error) {
+    spdlog::error("a write replaces bytes that could not be checked: {}", error.what());
+    if (is_checking()) end(OriginStage::kRefuted);
+  }
+  co_await disk_.apply(std::move(batch));
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,107 @@
+// A primary that is served before all of it is known to hold its origin. The rest of the splitter sees only
+// this, so nothing that reads a primary can take an unfilled range for the volume's bytes.
+//
+//                    A read of a pending range       A write to one
+//   While filling    First fetches it to the disk    Reaches the disk, then the map, and is then answered
+//   While checking   Reads the disk                  First puts the old bytes' checksum in the map
+#pragma once
+
+#include "host/splitter/host.h"
+#include "host/splitter/pending_map.h"
+#include "host/splitter/replaced_bytes.h"
+#include "host/splitter/sentry.h"
+
+namespace varve::splitter {
+
+// Waiting would not mend it.
+bool is_final(const Error& error);
+
+class OriginDisk : public Primary {
+ public:
+  // It tells `sentry` of its own edits.
+  OriginDisk(Primary& disk, Host& host, std::string file, Ledger& ledger, Sentry& sentry);
+
+  // After the note has been loaded.
+  Task<> open();
+
+  // The caller saves the note. The disk is to hold `origin` in the `pending` ranges.
+  Task<> begin(OriginStage stage, Origin origin, std::vector<Range> pending);
+
+  // From now on the disk is the volume as it is.
+  void end(OriginStage stage = OriginStage::kEnded);
+
+  // Returns once its own edits have ended, and begins no more.
+  Task<> stop();
+
+  OriginStage stage() const { return note_.disk == disk_id_ ? note_.stage : OriginStage::kEnded; }
+  bool is_filling() const { return stage() == OriginStage::kFilling; }
+  bool is_checking() const { return stage() == OriginStage::kChecking; }
+  bool has_lost_map() const { return is_filling() && !has_map_; }
+  uint64_t disk_id() const { return disk_id_; }
+  uint64_t whole_disk() const { return stage() == OriginStage::kEnded ? disk_id_ : 0; }
+  PendingMap& map() { return map_; }
+  ReplacedBytes& replaced() { return replaced_; }
+  Primary& raw() { return disk_; }
+
+  // An edit that is no application's, and that the log does not get.
+  Task<> edit_raw(std::vector<Edit> edits);
+
+  // Makes writes and zeroings of the origin's bytes, as far as they are still pending.
+  Task<> fill(std::vector<Record> records);
+  Task<> fetch(std::vector<Range> ranges);
+
+  // As ReadOriginRequest. It waits out any outage.
+  Task<Bytes> read_origin(std::vector<Range> ranges);
+
+  Task<> wait_until_open() override { return disk_.wait_until_open(); }
+  std::string identity() const override { return disk_.identity(); }
+  std::string boot() const override { return disk_.boot(); }
+  uint64_t size() const override { return disk_.size(); }
+  bool can_shrink() const override { return disk_.can_shrink(); }
+  uint32_t sector_size() const override { return disk_.sector_size(); }
+  Task<Traces> traces() override { return disk_.traces(); }
+  Task<> search_for_writers() override { return disk_.search_for_writers(); }
+  Task<std::optional<std::set<int>>> search_for_mappers() override { return disk_.search_for_mappers(); }
+  Task<> sync() override { return disk_.sync(); }
+
+  // These are of known pages, which are filled before the volume is first served.
+  Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override {
+    return disk_.checksums(std::move(ranges));
+  }
+
+  Task<Bytes> read(uint64_t offset, size_t length) override;
+  Task<Bytes> scan(uint64_t offset, size_t length) override;
+  Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) override;
+  std::shared_ptr<const nbd::Source> source() const override {
+    return is_filling() ? nullptr : disk_.source();
+  }
+  Task<> apply(EditBatch batch) override;
+  Task<Range> prepare_resize(uint64_t size) override;
+
+ private:
+  std::vector<Range> pending_in(const std::vector<Range>& ranges) const;
+  Task<Bytes> fetch_and_read(Range range, bool is_scan);
+  Task<> to_the_end(Task<> change);
+  Task<std::vector<Range>> reserve(std::vector<Range> ranges);
+  void release(const std::vector<Range>& ranges);
+  Task<> fill_now(std::vector<Record> records);
+  Task<> note_filled(std::vector<Range> ranges);
+  Task<> wait_for_room();
+  Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);
+  Task<> write_unchecked(EditBatch batch, std::vector<Range> ranges);
+
+  Primary& disk_;
+  ClusterClient& cluster_;
+  OriginNote& note_;
+  Sentry& sentry_;
+  PendingMap map_;
+  ReplacedBytes replaced_;
+  uint64_t disk_id_ = 0;
+  bool has_map_ = false;
+  bool is_stopped_ = false;
+  RangeSet reserved_;  // Pending ranges that are being written.
+  Signal changed_;
+  Scope changes_;
+};
+
+}  // namespace varve::splitter

@@ -1,0 +1,76 @@
+// The ranges of a disk that are not yet known to hold its origin, kept in the state directory. Memory follows
+// the file, so nothing is ever done on the word of a change that a crash could take back.
+#pragma once
+
+#include <deque>
+
+#include "base/io/disk.h"
+#include "base/runtime/scope.h"
+#include "base/util/range_set.h"
+
+namespace varve::splitter {
+
+// What a range held before its first write. It has yet to be compared with the origin.
+struct OverwrittenSum {
+  Range range;
+  uint64_t checksum = 0;  // The total of its cells' shares, which a pack's block sums give without its data.
+
+  static uint64_t share_of(Range cell, uint32_t piece_checksum);
+  static OverwrittenSum of(uint64_t offset, ByteView content);
+};
+
+// One entry of the file.
+struct PendingChange {
+  uint64_t map = 0;  // Random, and the same in all of them.
+  uint64_t file_size = 0;
+  std::vector<Range> added;
+  std::vector<Range> removed;
+  std::vector<OverwrittenSum> sums;
+  uint64_t compared_sums = 0;  // So many of the oldest go.
+};
+
+std::string make_entry(const PendingChange& change);
+
+struct Pending {
+  RangeSet ranges;
+  uint64_t bytes = 0;
+  std::deque<OverwrittenSum> sums;
+
+  void apply(const PendingChange& change);
+};
+
+// Nothing if the file is another map's, is cut short, or is damaged before its last entry.
+std::optional<Pending> read_pending(const Bytes& file, uint64_t map);
+
+class PendingMap {
+ public:
+  PendingMap(Disk& disk, std::string name);
+
+  // No change may be under way during these three.
+  Task<> create(uint64_t map, std::vector<Range> ranges);
+  Task<bool> load(uint64_t map);  // False if it is lost.
+  Task<> discard();
+
+  // Returns once it is durable. If it throws, only a restart may still find it made.
+  Task<> commit(PendingChange change);
+
+  const Pending* operator->() const { return &pending_; }
+
+ private:
+  Task<> keep_writing();
+  Task<> append(PendingChange& change);
+  Task<> rewrite(uint64_t room);
+
+  Disk& disk_;
+  std::string name_;
+  uint64_t map_ = 0;
+  Pending pending_;
+  std::unique_ptr<File> file_;  // Null unless it ends at `end_` with a whole entry.
+  uint64_t end_ = 0;
+  PendingChange next_;  // Changes that wait together share an entry.
+  std::vector<Promise<>> waiting_;
+  Signal wanted_;
+  Scope writer_;
+};
+
+}  // namespace varve::splitter

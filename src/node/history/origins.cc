@@ -1,0 +1,208 @@
+// HistoryService's answers to protocol/origin_messages.h.
+#include <openssl/crypto.h>
+
+#include "history/differences.h"
+#include "history/pack_order.h"
+#include "history/point.h"
+#include "node/history/service.h"
+#include "protocol/ship_messages.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kPatience = 30s;
+
+Bytes grant_for(const Key& key, const Identity& host, const Origin& origin) {
+  return Bytes::copy_of(derive_key(
+      key, fmt::format("origin {:?} {:?} {} {} {} {:?}", host.name, origin.group, origin.group_id.value,
+                       origin.volume.value, origin.position.value, origin.bookmark)));
+}
+
+void require_grant(const Key& key, const Identity& host, const Origin& origin) {
+  const Bytes right = grant_for(key, host, origin);
+  if (origin.grant.size() != right.size() ||
+      CRYPTO_memcmp(origin.grant.data(), right.data(), right.size()) != 0)
+    throw Error(ErrorCode::kUsage, "host {} has not been given that point", host.name);
+}
+
+Task<> unpin(ClusterClient& cluster, std::string group, std::string bookmark) {
+  const PinBookmarkRequest release{.name = bookmark, .pinned = false};
+  const DeleteBookmarkRequest removal{.name = bookmark};
+  try {
+    co_await cluster.call_leader(group, release, kPatience);
+    co_await cluster.call_leader(group, removal, kPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+  }
+}
+
+// The names of one user's pins sort by when they were asked for.
+Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOriginRequest& request,
+                   Timestamp time) {
+  const std::string user = fmt::format("{:016x}-", checksum(Bytes(host.name + " " + request.user)));
+  const std::string ending =
+      fmt::format("{}{:016x}", user, static_cast<uint64_t>(request.asked.time_since_epoch().count()));
+  const CreateBookmarkRequest creation{
+      .name = fmt::format("{}{}", request.is_for_fill ? kFillPinBegins : "check-", ending),
+      .pinned = true,
+      .token = checksum(Bytes(ending)) | 1,
+      .time = time};
+  Bookmark made;
+  try {
+    made = co_await cluster.call_leader(request.group, creation, kPatience);
+  } catch (const Error& error) {
+    // It has stopped being a point just now. Resolved again, its position may name a later one.
+    if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kInGap) throw;
+    throw Error(ErrorCode::kUnavailable, "{}", error.what());
+  }
+  const auto all = co_await cluster.call_leader(request.group, ListBookmarksRequest{}, kPatience);
+  for (const Bookmark& other : all) {
+    const size_t at = other.name.find(user);
+    if (at != std::string::npos && other.name.substr(at) < ending)
+      co_await unpin(cluster, request.group, other.name);
+  }
+  co_return made;
+}
+
+}  // namespace
+
+Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest request) {
+  const auto archive = archive_for(0);
+  Source source(*archive, request.group, &cluster_);
+  source.judge_only({request.volume});
+  const LogStatus log = co_await source.status();
+  const std::optional<VolumeId> present = log.state.find_volume(request.volume);
+  const bool is_given = request.point == bookmark_for_host(caller.name);
+  const Error not_its_own(
+      ErrorCode::kUsage,
+      "{0}/{1} at that point is not a present volume of the host {2}. To give it a point, "
+      "run `varve bookmark create {0} {3}`, and name that bookmark",
+      request.group, request.volume, caller.name, bookmark_for_host(caller.name));
+  if (!is_given && (!present || log.state.volumes.at(*present).host != caller.name)) throw Error(not_its_own);
+
+  const Point point = parse_point(request.point);
+  Origin origin{.group = request.group, .group_id = log.group.id};
+  Mark mark;
+  try {
+    mark.time = origin.time = co_await resolve_point(source, point);
+  } catch (const Error& error) {
+    const auto* position = std::get_if<Position>(&point);
+    const bool is_no_point = error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained;
+    if (!request.may_be_in_gap || !is_no_point || position == nullptr || *position > log.state.position)
+      throw;
+    mark.position = *position;
+  }
+  const auto describe = [&]() -> Task<> {
+    const auto room = co_await room_.openings.acquire();
+    const auto moment = co_await Moment::open(source, mark);
+    const auto is_meant = [&](const auto& entry) { return entry.second.name == request.volume; };
+    const auto volume = std::ranges::find_if(moment->volumes(), is_meant);
+    if (volume == moment->volumes().end())
+      throw Error(ErrorCode::kUsage, "{} had no volume {} then", request.group, request.volume);
+    if (!is_given && volume->first != present) throw Error(not_its_own);
+    origin.volume = volume->first;
+    origin.size = volume->second.size;
+    origin.position = moment->position();
+  };
+  co_await describe();
+  if (origin.time != Timestamp{}) {
+    const Bookmark pinned = co_await pin(cluster_, caller, request, origin.time);
+    origin.bookmark = pinned.name;
+    // An earlier copy of this request has pinned an earlier `latest`.
+    if (std::exchange(origin.time, mark.time = pinned.time) != pinned.time) co_await describe();
+  }
+  // A log that loses its end uses those positions again.
+  if (origin.position > (co_await source.catalogue())->state.position) {
+    const WaitShippedRequest wait{
+        .patience = kPatience,
+        .until = origin.time == Timestamp{} ? std::nullopt : std::optional(origin.time)};
+    co_await cluster_.call_leader(request.group, wait, kPatience);
+  }
+  // A deletion that has not seen the pin has ended the log before it was made.
+  co_await cluster_.call_leader(request.group, LogStatusRequest{.group = log.group.id}, kPatience);
+  origin.grant = grant_for(bucket_.key, caller, origin);
+  co_return origin;
+}
+
+Task<Done> HistoryService::unpin_origin(Identity caller, UnpinOriginRequest request) {
+  require_grant(bucket_.key, caller, request.origin);
+  co_await unpin(cluster_, request.origin.group, request.origin.bookmark);
+  co_return Done{};
+}
+
+Task<std::shared_ptr<Moment>> HistoryService::open_origin(const Identity& caller, const Origin& origin) {
+  require_grant(bucket_.key, caller, origin);
+  std::shared_ptr<OpenOrigin>& known = origins_[{origin.group_id, origin.position}];
+  if (!known) known = std::make_shared<OpenOrigin>(archive_for(0), origin.group, cluster_);
+  const std::shared_ptr<OpenOrigin> open = known;
+  open->used = now();
+  const auto turn = co_await open->turn.acquire();
+  if (!open->moment) {
+    open->source.outlast_gaps();  // Applications have written on top of it.
+    const auto room = co_await room_.openings.acquire();
+    if ((co_await open->source.reload())->group.id != origin.group_id)
+      throw Error(ErrorCode::kNotRetained, "{} has been deleted", origin.group);
+    const Mark mark = origin.time == Timestamp{} ? Mark{.position = origin.position} : Mark{origin.time};
+    auto moment = co_await Moment::open(open->source, mark);
+    if (moment->position() != origin.position)
+      throw Error(ErrorCode::kNotRetained, "the bucket has gone back, and lacks that point of {}",
+                  origin.group);
+    open->moment = std::move(moment);
+  }
+  co_return std::shared_ptr<Moment>(open, open->moment.get());
+}
+
+Task<OriginBytes> HistoryService::read_origin(Identity caller, ReadOriginRequest request) {
+  const std::vector<Range>& ranges = request.ranges;
+  const VolumeId volume = request.origin.volume;
+  std::vector<uint64_t> starts;
+  uint64_t total = 0;
+  for (uint64_t end = 0; const Range& range : ranges) {
+    if (ranges.size() > kMostOriginRanges || range.empty() ||
+        range.offset < std::exchange(end, range.end()) || range.offset > kMaxVolumeSize ||
+        range.length > kMostOriginBytes - total)
+      throw Error(ErrorCode::kUsage, "the ranges of a read are too many, too long, or out of order");
+    starts.push_back(std::exchange(total, total + range.length));
+  }
+  const auto moment = co_await open_origin(caller, request.origin);
+  const auto room = co_await object_bytes_.acquire(std::max(total, kMiB));
+  Extents extents;
+  co_await parallel_for(ranges.size(), 64, [&](size_t index) {
+    return moment->scan_all(range_of(volume, ranges[index].offset, ranges[index].end()),
+                            [&](Extents some) -> Task<> {
+                              extents.insert(extents.end(), some.begin(), some.end());
+                              co_return;
+                            });
+  });
+  const std::vector<Filled> parts =
+      co_await fetch_scattered(*moment, std::move(extents), Fetching::kLeastBytes);
+  std::vector<uint8_t> content(total);
+  for (const Filled& part : parts) {
+    const auto range = std::ranges::upper_bound(ranges, part.spot.offset, {}, &Range::end);
+    copy_bytes(part.content, &content[starts[range - ranges.begin()] + part.spot.offset - range->offset]);
+  }
+  const uint64_t sum = checksum(content);
+  co_return OriginBytes{Bytes(std::move(content)), sum};
+}
+
+Task<ChangedRanges> HistoryService::list_changes(Identity caller, ListChangesRequest request) {
+  const LogStatus log =
+      co_await admit(caller, request.group, request.volume, std::max(request.since, request.until));
+  const auto reader = group_reader_for(log.group, 0);
+  const auto older = co_await reader->moment_at(request.since);
+  const auto newer = co_await reader->moment_at(request.until);
+  const Range range = request.range.within({0, kMaxVolumeSize});
+  Differences differences(
+      *older, *newer, range_of(request.volume, range.offset, range.end()), [&](SpotRange bounds) {
+        return reader->touched_at_least(bounds, request.since, request.until, log.state.position);
+      });
+  ChangedRanges changed;
+  while (!differences.is_done() && changed.ranges.size() < 16 * kMaxRangesInPass) {
+    const CellPairs cells = co_await differences.next();
+    for (const Extent& cell : cells.older) changed.ranges.push_back({cell.offset, cell.length});
+  }
+  changed.next = differences.is_done() ? request.range.end() : differences.reached().offset;
+  co_return changed;
+}
+
+}  // namespace varve

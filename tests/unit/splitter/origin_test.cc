@@ -1,0 +1,335 @@
+// `protect --from`, with and without `--fill`.
+#include "estate.h"
+#include "history/moment.h"
+#include "history/point.h"
+#include "node/admin/messages.h"
+#include "node/collect/jobs.h"
+
+namespace varve::splitter {
+namespace {
+
+// Past the pages that are filled, or checked, before the disk is served.
+constexpr uint64_t kFar = 600 * kKiB;
+
+Task<VolumeState> volume_of(Estate& estate) { co_return (co_await estate.state()).volumes.begin()->second; }
+
+Task<> bookmark(Estate& estate, std::string name) {
+  const CreateBookmarkRequest request{.name = std::move(name)};
+  co_await estate.admin.call_leader("g", request, 30s);
+}
+
+// Returns what the bookmark `then` holds.
+Task<Bytes> make_history(Estate& estate, size_t later_writes = 0) {
+  TestHost host(estate);
+  host.primary->tamper(make_write(0, estate.noise(kSize - kFar)));
+  co_await host.protect();
+  co_await host.scribble(20);
+  const Bytes then = host.primary->content();
+  co_await bookmark(estate, "then");
+  for (size_t i = 0; i < later_writes; ++i)
+    co_await host.volume().write(kFar + (i * 100 * kKiB), estate.noise(4 * kKiB));
+  co_await host.stop();
+  co_await estate.ship();
+  co_return then;
+}
+
+// While it is held, the long reads of a check wait, and the long edits of a fill fail.
+class HeldDisk : public sim::SimPrimary {
+ public:
+  HeldDisk(sim::World& world, uint64_t size, const bool& is_held)
+      : SimPrimary(world, size), is_held_(is_held) {}
+
+  Task<Bytes> scan(uint64_t offset, size_t length) override {
+    while (is_held_ && length > 16 * kKiB) co_await sleep_for(100ms);
+    co_return co_await read(offset, length);
+  }
+
+  Task<> apply(EditBatch batch) override {
+    const auto is_long = [](const Edit& edit) {
+      return edit.record.kind != RecordKind::kResize && edit.record.length > 200 * kKiB;
+    };
+    if (is_held_ && std::ranges::any_of(batch.edits, is_long)) throw Error(ErrorCode::kFailed, "it is held");
+    co_await SimPrimary::apply(std::move(batch));
+  }
+
+ private:
+  const bool& is_held_;
+};
+
+// Without `content` it fills.
+class NewHost : public TestHost {
+ public:
+  explicit NewHost(Estate& estate, const Bytes& content = {}, std::string name = "host")
+      : TestHost(estate, 0, std::move(name)) {
+    primary = std::make_unique<HeldDisk>(estate.world, content.size(), is_held);
+    if (!content.empty()) primary->tamper(make_write(0, content), sim::SimPrimary::Trace::kNone);
+    options = {.claims = {{"g", "then"}}, .fills = content.empty(), .checked_first = 4 * kKiB};
+  }
+
+  bool is_held = true;
+
+  void flip(uint64_t offset) const {
+    primary->tamper(
+        make_write(offset, Bytes(std::string(1, static_cast<char>(~primary->peek({offset, 1}).data()[0])))));
+  }
+};
+
+Task<> wait_until_whole(Estate& estate) {
+  for (;; co_await sleep_for(50ms)) {
+    const VolumeState volume = co_await volume_of(estate);
+    if (!volume.is_filling && !volume.unchecked_since) co_return co_await estate.wait_until_protected();
+  }
+}
+
+Task<size_t> count_pins(Estate& estate) {
+  co_return std::ranges::count_if(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 30s),
+                                  &Bookmark::pinned);
+}
+
+Task<bool> is_unproven(Estate& estate, Timestamp time) {
+  co_return find_outage((co_await estate.state()).unproven_stretches(), time) != nullptr;
+}
+
+Task<> expect_refused(TestHost& host) {
+  const Bytes before = host.primary->content();
+  EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+  host.kill();
+  EXPECT_TRUE(host.primary->content() == before);
+}
+
+Task<> collect(Estate& estate) { co_await await_job(estate.admin, CollectRequest{}, 30s); }
+
+TEST(Origin, OnlyWhatHasChangedSinceIsCopiedAndTheFirstWriteIsInAPoint) {
+  for (const bool fills : {false, true}) {
+    for (const size_t later : {0, 3}) {
+      simulate(
+          [&](Estate& estate) -> Task<> {
+            const Bytes then = co_await make_history(estate, later);
+            const uint64_t logged = (co_await estate.state()).bytes;
+            NewHost host(estate, fills ? Bytes() : then);
+            co_await host.start();
+            co_await host.volume().write(kFar - 9, Bytes(std::string("first")));
+            const Timestamp first = co_await Estate::moment();
+            EXPECT_TRUE((co_await estate.restore(first)).text() ==
+                        std::string(then.text()).replace(kFar - 9, 5, "first"));
+            EXPECT_EQ(co_await is_unproven(estate, first), !fills);
+            EXPECT_EQ(co_await count_pins(estate), 1);
+            host.is_held = false;
+            co_await wait_until_whole(estate);
+            EXPECT_FALSE(co_await is_unproven(estate, first));
+            EXPECT_EQ((co_await estate.state()).bytes - logged, 5 + (later * 4 * kKiB));
+            EXPECT_TRUE((co_await estate.state()).suspect.empty());
+            co_await host.expect_mirrored();
+            co_await sleep_for(10s);
+            EXPECT_EQ(co_await count_pins(estate), 0);
+          },
+          {}, 1);
+    }
+  }
+}
+
+TEST(Origin, AWrongByteMakesAllSinceAGapThoughItIsOverwrittenFirst) {
+  for (const int way : {0, 1, 2, 3}) {
+    const bool overwrites = way % 2 == 0;
+    const bool loses_power = way < 2;
+    simulate([&](Estate& estate) -> Task<> {
+      const Bytes then = co_await make_history(estate);
+      const Timestamp before = co_await Estate::moment();
+      NewHost host(estate, then);
+      host.flip(kFar + 1);
+      co_await host.start();
+      const Timestamp first = co_await Estate::moment();
+      EXPECT_TRUE(co_await is_unproven(estate, first));
+      co_await host.volume().write(kFar - 100, estate.noise(overwrites ? 200 : 101));
+      if (loses_power) host.power_cut();
+      host.is_held = false;
+      if (loses_power) co_await host.start();
+      co_await wait_until_whole(estate);
+      EXPECT_EQ(co_await failure_of(estate.restore(first)), ErrorCode::kInGap);
+      EXPECT_TRUE(co_await estate.restore(before) == then);
+      EXPECT_TRUE((co_await estate.state()).suspect.empty());
+      EXPECT_GE((co_await volume_of(estate)).divergences.at(0).moment_before, before);
+      co_await host.expect_mirrored();
+    });
+  }
+}
+
+TEST(Origin, WritesWaitForNoStoreAndACheckOutlastsCrashes) {
+  simulate([](Estate& estate) -> Task<> {
+    NewHost host(estate, co_await make_history(estate));
+    co_await host.start();
+    estate.store.faults().down = true;
+    co_await host.scribble(50);
+    estate.store.faults().down = false;
+    const Bytes content = host.primary->content();
+    const Timestamp early = co_await Estate::moment();
+    co_await race(host.scribble(1000), sleep_for(20ms));
+    host.power_cut();
+    co_await host.start();
+    host.is_held = false;
+    co_await host.scribble(300);
+    co_await wait_until_whole(estate);
+    EXPECT_FALSE(co_await is_unproven(estate, early));
+    EXPECT_TRUE(co_await estate.restore(early) == content);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Origin, ACheckThatNeverEndedProvesNothing) {
+  for (const bool loses_all : {false, true}) {
+    simulate(
+        [&](Estate& estate) -> Task<> {
+          NewHost host(estate, co_await make_history(estate));
+          host.flip(kFar);
+          co_await host.start();
+          const Timestamp first = co_await Estate::moment();
+          co_await host.volume().write(kFar, estate.noise(1));
+          co_await host.stop();
+          co_await host.state.remove("g@v.pending");
+          if (loses_all) host.state.wipe();
+          host.options.claims.clear();
+          host.is_held = false;
+          co_await host.start();
+          co_await wait_until_whole(estate);
+          EXPECT_TRUE(!loses_all || co_await is_unproven(estate, first));
+          EXPECT_EQ(find_outage((co_await estate.state()).gaps, first) == nullptr, loses_all);
+        },
+        {}, 1);
+  }
+}
+
+TEST(Fill, HistoryFollowsNoUnfilledRangeAfterAPowerCut) {
+  simulate([](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    NewHost host(estate);
+    co_await host.start();
+    const size_t gaps = (co_await estate.state()).gaps.size();
+    std::string saved(then.text());
+    std::string sent = saved;
+    for (uint64_t life = 0; life < 6; ++life) {
+      const auto write = [&](size_t index) -> Task<> {
+        const uint64_t offset = (index * 20'000) + (life * 3000);
+        const Bytes content = estate.noise(2000);
+        sent.replace(offset, 2000, content.text());
+        co_await host.volume().write(offset, content);
+        saved.replace(offset, 2000, content.text());
+      };
+      co_await race(parallel_for(100, 8, write), sleep_for(estate.world.between(1ms, 20ms)));
+      host.power_cut();
+      host.is_held = life < 4;
+      co_await host.start();
+    }
+    co_await wait_until_whole(estate);
+    const std::string found(host.primary->content().text());
+    size_t wrong = 0;
+    for (size_t at = 0; at < found.size(); ++at)
+      wrong += found[at] != saved[at] && found[at] != sent[at] ? 1 : 0;
+    EXPECT_EQ(wrong, 0);
+    EXPECT_EQ((co_await estate.state()).gaps.size(), gaps);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Fill, AStartThatHasLostItsMapRefusesWhateverItIsTold) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        co_await make_history(estate);
+        NewHost host(estate);
+        co_await host.start();
+        const Bytes old_map = (co_await host.state.load("g@v.pending")).value();
+        for (const uint64_t offset : {kFar, kFar + 100})
+          co_await host.volume().write(offset, estate.noise(5));
+        const Bytes latest = co_await estate.restore(co_await Estate::moment());
+        co_await host.stop();
+        const Bytes map = (co_await host.state.load("g@v.pending")).value();
+        const Bytes damaged(std::string(map.text()).replace(map.text().find("varve", 20), 1, "?"));
+        for (const Bytes& bad : {old_map, damaged, map.slice(0, map.size() / 2), Bytes()}) {
+          co_await host.state.save("g@v.pending", bad);
+          co_await expect_refused(host);
+        }
+        host.state.wipe();
+        host.is_held = false;
+        co_await expect_refused(host);
+        host.options.fills = false;
+        co_await expect_refused(host);
+        host.options = {.supersedes_until = Timestamp::max()};
+        co_await expect_refused(host);
+
+        NewHost next(estate);
+        next.is_held = false;
+        next.options.claims["g"] = "latest";
+        co_await next.start();
+        co_await wait_until_whole(estate);
+        EXPECT_TRUE(next.primary->content() == latest);
+        co_await sleep_for(10s);
+        EXPECT_EQ(co_await count_pins(estate), 0);
+      },
+      {}, 1);
+}
+
+TEST(Fill, AWriteThatTheMapCannotTakeFailsAndLeavesTheVolumeRight) {
+  simulate([](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    NewHost host(estate);
+    co_await host.start();
+    host.state.fail_syncs(true);
+    EXPECT_EQ(co_await failure_of(host.volume().write(kFar, estate.noise(5))), ErrorCode::kFailed);
+    host.state.fail_syncs(host.is_held = false);
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == then);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Fill, ItsPointOutlastsRetentionAndItsGroupIsNotDeleted) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        const Bytes then = co_await make_history(estate);
+        NewHost host(estate);
+        co_await host.start();
+        co_await host.volume().write(kFar, Bytes(std::string("mine")));
+        host.kill();
+        co_await sleep_for(3min);
+        co_await estate.ship();
+        co_await collect(estate);
+        const DeleteGroupRequest deletion{(co_await estate.admin.locate("g", 30s)).group};
+        EXPECT_EQ(co_await failure_of(estate.admin.call_any(deletion, 30s)), ErrorCode::kFailed);
+        host.is_held = false;
+        co_await host.start();
+        co_await wait_until_whole(estate);
+        EXPECT_TRUE(host.primary->content().text() == std::string(then.text()).replace(kFar, 4, "mine"));
+        co_await sleep_for(10s);
+        co_await estate.admin.call_any(deletion, 30s);
+      },
+      {.keep_all = 1min, .keep = {}}, 1);
+}
+
+TEST(Fill, AnotherHostGetsOnlyThePointThatItWasGiven) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        const Bytes then = co_await make_history(estate);
+        NewHost other(estate, {}, "other");
+        other.is_held = false;
+        other.volume_name = "w";
+        other.options.claims["g"] = "g/v@then";
+        co_await expect_refused(other);
+        co_await bookmark(estate, "for-host-other");
+
+        const auto network = estate.network.attach({Role::kHost, "other"});
+        RpcClient rpc(*network);
+        ClusterClient cluster(rpc, Estate::seeds());
+        const PinOriginRequest pin{"g", "v", "for-host-other", "g/w"};
+        ReadOriginRequest read{co_await cluster.call_any(pin, 30s), std::vector(1, Range{7, 9})};
+        EXPECT_EQ((co_await cluster.call_any(read, 30s)).content, then.slice(7, 9));
+        read.origin.position = read.origin.position + 1;
+        EXPECT_EQ(co_await failure_of(cluster.call_any(read, 30s)), ErrorCode::kUsage);
+
+        other.options.claims["g"] = "g/v@for-host-other";
+        co_await other.protect();
+        EXPECT_TRUE(other.primary->content() == then);
+      },
+      {}, 1);
+}
+
+}  // namespace
+}  // namespace varve::splitter
