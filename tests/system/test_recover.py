@@ -127,6 +127,16 @@ def test_a_recovery_needs_an_adoption_and_a_current_standby_and_can_be_resumed(l
     assert_protected(second)
 
 
+def test_a_plan_without_a_standby_fills_its_disks(lab, make_lab, folder):
+    plan = write_plan(lab, folder, fills=True)
+    assert results(recover(lab, plan, "--test")) == ["up", "up"]
+    assert not (folder / "db.img").exists()
+    second = lose_the_site(lab, make_lab)
+    second.varve("adopt", "--yes", "--fence")
+    assert results(recover(second, plan)) == ["up", "up"]
+    assert_protected(second)
+
+
 @pytest.mark.skipif(not (CAN_MOUNT and PROGRAMS), reason="needs root, FUSE and PostgreSQL")
 def test_the_manuals_plan_brings_postgresql_up(lab, folder):
     lab.create_group("shop")
