@@ -72,4 +72,60 @@ This disk behaves as if it served one request at a time: 38 µs for a scattered 
 
 The wrong guess was that the new safeguards had a price worth winning back. What is left is the order of the two syncs, and the number of hops.
 
-Not measured: pgbench, QEMU's splitter, the tail at 600 MB/s, and disks of their own.
+## Polling while a host commits
+
+Commit 15277e9a has the designs below behind switches. Turns of a third of a second were too long for so noisy a machine. So a small NBD client kept its connections to one lab, and settings took 30 turns of 30 ms in a random order, on 10 cores.
+The disk and the other cores were still shared. These figures are from a quiet spell.
+
+| Writes of 8 KiB a second | One writer | Eight | Depth 32 | CPU for a lone commit, µs: the splitter; the nodes' loops |
+| --- | --- | --- | --- | --- |
+| As it was | 844 | 5,097 | 12,397 | 365; 449 |
+| The loop writes and syncs the primary, by the kernel's AIO | 830 | 4,863 | 11,583 | 289; 458 |
+| The splitter's loop polls | 970 | 5,388 | 12,973 | 1,153; 425 |
+| The nodes' loops too | 1,202 | 5,857 | 13,991 | 954; 1,652 |
+| **And the primary's thread** | 1,323 | 6,260 | 14,084 | 1,225; 1,503 |
+| All loops poll, and the splitter's writes the primary | 1,280 | 6,261 | 14,850 | 751; 1,507 |
+| All loops poll, and the follower takes no time | 1,260 | 6,343 | 13,898 | 911; 1,554 |
+
+**Writing from the loop** gains no commits: the loop is then woken in the worker's place. It saves a fifth of the splitter's CPU. But a frozen file system stops `io_submit`, and so every volume of the host, and the tally's write would be on the loop too. Not kept. Journals have long been written so, through io_uring.
+
+**Fewer hops** were not built. Their ceiling was: a follower that answers before its sync leaves only the leader's own, which is about what sending to both copies and answering the splitter could reach together.
+That gave 5 and 8% beside polling, and 11 and 6% without it in a noisier run. The real designs would double a host's traffic, or have it check hashes and labels in the leader's place. [An earlier trial](write-path.md#the-three-questions-of-the-design) of the first gained nothing.
+
+**The tally's sync** before each report costs nothing that shows: 588, 4,135 and 9,927 without it, and 596, 4,138 and 9,947 with it. No write waits for it.
+
+**Polling** had been [removed before](cost-of-a-write.md#polling) for its CPU. It is kept now only for hosts that flush steadily, which a load without flushes never pays for. Two failures shaped the rest:
+
+| | One writer, a second | So |
+| --- | --- | --- |
+| Polling that never offers its core | 721 from 693, and 459 with the primary's thread. Probably the scheduler puts woken threads behind a poller, once most of the machine is busy | It yields at each turn |
+| Yielding, on cores that others wanted | 348 from 1,190, on a loop device. A thread that yields waits a whole slice, where one that is woken goes first | It polls only while cores are idle, and rests once it has lost its core |
+| A rest of 100 times what was lost | 928 from 738, and nothing for eight writers | 20 times |
+
+The finished rule, with [write intents](write-intents.md), in 24 turns of 100 ms. Each cell has the three thirds of the run. Varve's volumes were restored and compared.
+
+| Commits a second | `6edc5e47` | Sleeping | Polling | qemu-nbd, direct I/O | Polling, beside that |
+| --- | --- | --- | --- | --- | --- |
+| One writer, scattered | 594, 574, 638 | 786, 720, 841 | 1,052, 1,114, 1,296 | 1,630, 1,582, 1,700 | 0.70 |
+| One writer, sequential | 592, 536, 551 | 704, 702, 692 | 1,160, 1,035, 1,039 | 1,678, 1,361, 1,551 | 0.70 |
+| Eight | 3,340, 3,136, 3,439 | 3,816, 3,506, 4,159 | 4,650, 4,284, 4,748 | 5,539, 5,212, 6,294 | 0.80 |
+
+Those shares are not settled. A minute earlier, in the run with the longer rest, qemu-nbd gave 2,488 and 6,945, and Varve 0.37 and 0.52 of that.
+
+| Sleeping, and polling | One writer | Eight |
+| --- | --- | --- |
+| Five of the ten cores kept busy | 771, and 908 | 3,596, and 3,841 |
+| All ten. By its CPU it then hardly polls | 515, and 465 | 1,903, and 1,966 |
+
+pgbench through nbdfuse gains less, since that route takes most of its time. Five turns of 1 s, not restored:
+
+| Transactions a second | Sleeping | Polling | qemu-nbd |
+| --- | --- | --- | --- |
+| One client | 238, 246, 258, 231, 229 | 248, 259, 271, 232, 239 | 328, 287, 162, 313, 337 |
+| Eight | 787, 855, 943, 839, 1,291 | 938, 1,011, 1,038, 981, 1,560 | 1,346, 1,099, 1,545, 1,078, 1,480 |
+
+So eight clients get 0.75 by the medians, where the goal is 0.85. An earlier run on smaller volumes gave 0.65.
+
+Deep queues and large writes gained nothing, and the splitter's CPU has risen. Polling would give a deep queue an eighth more for over twice the CPU, and a splitter cannot well tell one from a steady load that waits for nothing.
+
+Not measured: QEMU's splitter, the tail at 600 MB/s, disks of their own, and a real network.

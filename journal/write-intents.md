@@ -12,7 +12,7 @@ Three known issues could each be closed at a price in every write. Nobody had ti
 
 ## The prices
 
-TRIAL has each behind a switch. They do the work of the design, and use none of its results. Settings took turns of 40 ms in one lab, 24 times each, in a random order.
+Commit 15277e9a has each behind a switch. They do the work of the design, and use none of its results. Settings took turns of 40 ms in one lab, 24 times each, in a random order.
 The primary, the state directory and three journals shared one virtual disk, **which other work used too**, as it did the other cores. A difference under a tenth means little.
 
 | Writes of 8 KiB a second | One writer, with flushes | Eight | Depth 32 |
@@ -56,6 +56,15 @@ The finished lists, before the reservation was added, in 45 turns each. The mach
 | Depth 32 | 5,724 | 5,467 | 44 and 50 |
 | Skewed, four volumes | 10,414 | 9,953 | 43 and 49 |
 | Twelve volumes, each with a pause of 2 ms between writes | 1,781 | 1,704 | 288 and 323 |
+
+Later, with the reservation, in a quieter spell, and 24 or 30 turns of 100 ms:
+
+| Writes a second | Without | With | Both again, while the loops [poll](commit-roofline.md#polling-while-a-host-commits) |
+| --- | --- | --- | --- |
+| One writer, scattered | 785 | 782 | 1,194 and 1,154 |
+| One writer, sequential | 711 | 700 | 1,052 and 1,078 |
+| Eight, scattered | 4,137 | 3,827 | 5,021 and 4,560 |
+| Twelve volumes | 2,747, with a median of 2.0 ms | 2,606, and 2.3 ms | |
 
 A state directory that syncs more slowly than the journals now sets the pace of scattered writes. Not measured: a quiet machine, and the slowest 1% at 600 MB/s.
 It adds about 190 lines.

@@ -1,5 +1,7 @@
 #include "protocol/frames.h"
 
+#include "base/runtime/poller.h"
+
 namespace varve {
 namespace {
 
@@ -7,6 +9,7 @@ struct FrameHead {
   uint8_t kind = 0;
   bool is_bulk = false;
   ChannelId channel;
+  bool is_commit = false;  // The receiver polls for what follows, as the sender does.
 };
 
 constexpr size_t kRecordHeadSize = fixed_fields::size_of<Record>();
@@ -31,6 +34,7 @@ bool follows(const Record& record, const Record& before, const FrameBody& body) 
 
 }  // namespace
 
+// This and lay_out_frame() pass polling on, since it is the loop's affair and no channel's.
 WireFrame parse_frame(const Bytes& input, std::vector<Record>& records) {
   fixed_fields::Reader reader(input);
   FrameHead head;
@@ -43,6 +47,8 @@ WireFrame parse_frame(const Bytes& input, std::vector<Record>& records) {
     if (records.size() > 1 && !follows(records.back(), records[records.size() - 2], frame.body))
       throw Error(ErrorCode::kDamaged, "a frame's records are not consecutive");
   }
+  if (Poller* poller = Poller::of_this_thread(); poller != nullptr && head.is_commit)
+    poller->note_commit(now(), std::holds_alternative<WritesFrame>(frame.body));
   return frame;
 }
 
@@ -59,7 +65,10 @@ std::span<const ByteView> lay_out_frame(const WireFrame& frame, std::span<const 
     pieces.emplace_back(std::exchange(begin, out), out);
     pieces.push_back(content);
   };
-  fixed_fields::put(out, FrameHead{static_cast<uint8_t>(frame.body.index()), frame.is_bulk, frame.channel});
+  const Poller* poller = Poller::of_this_thread();
+  const bool is_commit = !records.empty() && poller != nullptr && poller->is_committing(now());
+  fixed_fields::put(
+      out, FrameHead{static_cast<uint8_t>(frame.body.index()), frame.is_bulk, frame.channel, is_commit});
   std::visit([&](const auto& body) { fixed_fields::put(out, body); }, frame.body);
   if (const auto* refusal = std::get_if<RefusalFrame>(&frame.body)) follow_with(refusal->reason);
   for (const Record& record : records) {

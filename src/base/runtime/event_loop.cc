@@ -11,6 +11,7 @@
 #include <map>
 
 #include "base/runtime/machine.h"
+#include "base/runtime/poller.h"
 #include "base/runtime/scope.h"
 #include "base/runtime/spare_time.h"
 #include "base/runtime/thread_pool.h"
@@ -185,7 +186,11 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  state.context.run();
+  for (Poller poller; state.context.run_one() > 0;) {
+    while (poller.wants_polling(now()) && !state.context.stopped() &&
+           (state.context.poll() > 0 || poller.pause())) {
+    }
+  }
   if (failure) std::rethrow_exception(failure);
 }
 

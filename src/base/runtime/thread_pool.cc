@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace varve {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr size_t kMostThreadsWhenStuck = 4096;
 // Waking a thread takes microseconds, and hosts wait for a loop that submits dozens of jobs at once. So it
 // wakes only so many, and they wake the others.
 constexpr size_t kMostWaking = 2;
+
+thread_local Duration lingers_for;
 
 }  // namespace
 
@@ -49,6 +53,7 @@ void ThreadPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   idler.is_wanted = true;
   ++waking_;
   lock.unlock();
+  if (lingering_ == &idler) lingering_ = nullptr;
   idler.wanted.notify_one();
 }
 
@@ -61,6 +66,16 @@ void ThreadPool::start_thread() {
   threads_.emplace_back([this, &self = idlers_.emplace_back()] { work(self); });
 }
 
+void ThreadPool::linger(Duration time) { lingers_for = time; }
+
+void ThreadPool::poll_for_job(Idler& self, std::unique_lock<std::mutex>& lock) {
+  const Instant end = Instant::clock::now() + std::exchange(lingers_for, {});
+  lingering_ = &self;
+  lock.unlock();
+  while (lingering_ == &self && Instant::clock::now() < end) std::this_thread::yield();
+  lock.lock();
+}
+
 void ThreadPool::work(Idler& self) {
   pthread_setname_np(pthread_self(), name_.c_str());
   std::ignore = nice(niceness_);  // On Linux this affects the calling thread alone.
@@ -69,6 +84,7 @@ void ThreadPool::work(Idler& self) {
     if (jobs_.empty()) {
       self.is_wanted = false;
       idle_.push_back(&self);
+      if (lingers_for > Duration{}) poll_for_job(self, lock);
       self.wanted.wait(lock, [&] { return stopping_ || self.is_wanted; });
       if (self.is_wanted) --waking_;
       continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -25,6 +26,9 @@ class ThreadPool {
   void submit(std::function<void()> job);
   bool is_idle();
 
+  // For a job that expects another soon: its thread polls that long before it sleeps. One does at a time.
+  static void linger(Duration time);
+
  private:
   struct Idler {
     std::condition_variable wanted;
@@ -33,6 +37,7 @@ class ThreadPool {
 
   void start_thread();
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
+  void poll_for_job(Idler& self, std::unique_lock<std::mutex>& lock);
   void work(Idler& self);
 
   const std::string name_;
@@ -45,6 +50,7 @@ class ThreadPool {
   std::vector<Idler*> idle_;  // The last to rest is woken first, while its caches are warm.
   size_t waking_ = 0;         // Threads that were woken, and have not run yet.
   Instant waiting_since_;     // Since when jobs have waited, and none has begun.
+  std::atomic<Idler*> lingering_ = nullptr;
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

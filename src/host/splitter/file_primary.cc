@@ -13,7 +13,9 @@
 #include "base/io/aligned.h"
 #include "base/io/writers.h"
 #include "base/runtime/background.h"
+#include "base/runtime/poller.h"
 #include "base/runtime/scope.h"
+#include "base/runtime/thread_pool.h"
 #include "host/splitter/durable_editor.h"
 #include "host/splitter/tracer.h"
 
@@ -223,7 +225,12 @@ class ThreadedPrimary : public FilePrimary {
   }
 
   Task<> apply(EditBatch batch) override {
-    return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(batch); });
+    Poller* poller = Poller::of_this_thread();
+    const bool polls = poller != nullptr && poller->polls(now());
+    return on_worker([batch = std::move(batch), counted = edits_, polls](OpenPrimary& open) {
+      open.apply(batch);
+      if (polls) ThreadPool::linger(kPollFor);
+    });
   }
 
   Task<> sync() override { return on_worker(&OpenPrimary::sync); }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/runtime/poller.h"
 #include "base/util/defer.h"
 #include "host/splitter/verify.h"
 
@@ -101,6 +102,7 @@ Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
 // Every change that has been answered is durable already.
 Task<> Volume::flush() {
   require_service();
+  if (Poller* poller = Poller::of_this_thread()) poller->note_flush(now());
   co_return;
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/runtime/poller.h"
+
 namespace varve::splitter {
 namespace {
 
@@ -71,6 +73,7 @@ void WritePath::enqueue(Change change) {
   const Edit& edit = change.edit;
   for (Watch* watch : watches_) watch->add(edit.record);
   change.arrived = now();
+  if (Poller* poller = Poller::of_this_thread()) poller->note_write(change.arrived);
   if (log_ != nullptr) append(change, queue_.all());
   if (alone_) {
     change.state = State::kAlone;
