@@ -5,6 +5,7 @@
 
 #include "base/runtime/offload.h"
 #include "clients/etcd/table.h"
+#include "stored/pack/column.h"
 
 namespace varve {
 namespace {
@@ -15,15 +16,26 @@ using std::chrono::hours;
 using std::chrono::minutes;
 using std::chrono::seconds;
 
-constexpr std::string_view kPrefix = "protection/";
+constexpr std::string_view kDays = "protection-days/";
+constexpr std::string_view kSums = "protection-sums/";
+constexpr std::string_view kOlderDays = "protection/";  // Up to 0.3.0: not compressed, and without sums.
+constexpr size_t kLargestDay = 256 * kMiB;
 constexpr size_t kDaysKept = 400;
 constexpr size_t kMostGapsInDay = 40;  // For each group. Past that, the last one grows.
 constexpr Duration kClockSlack = 2s;   // Between a keeper and a log.
 constexpr Duration kSavePatience = 3s;
 
-std::string key_of(std::chrono::sys_days day) {
-  return fmt::format("{}{:06}", kPrefix, day.time_since_epoch().count());
+std::string key_of(std::string_view prefix, std::chrono::sys_days day) {
+  return fmt::format("{}{:06}", prefix, day.time_since_epoch().count());
 }
+
+std::chrono::sys_days day_of(const KvEntry& entry) {
+  return std::chrono::sys_days(days(std::stoi(entry.key.substr(entry.key.find('/') + 1))));
+}
+
+// Most groups have much the same day.
+Bytes compress(const Bytes& plain) { return encode(compress_column(plain, 1)); }
+Bytes expand(const KvEntry& entry) { return expand_column(decode<Column>(entry.value), kLargestDay); }
 
 uint8_t hour_of(Timestamp time) { return floor<hours>(time - floor<days>(time)).count(); }
 
@@ -106,6 +118,21 @@ void merge(ProtectionDay& into, const ProtectionDay& more) {
   }
 }
 
+void add_drills(ProtectionDay& into, const ProtectionDay& more) {
+  for (const auto& [name, group] : more.groups) {
+    for (const auto& [hour, count] : group.drills_passed) into.groups[name].drills_passed[hour] += count;
+    for (const auto& [hour, count] : group.drills_failed) into.groups[name].drills_failed[hour] += count;
+  }
+}
+
+void add_gaps(PeriodProtection& period, const std::string& group,
+              const std::map<Timestamp, Timestamp>& gaps) {
+  for (const auto& [from, to] : gaps) {
+    if (from < period.to && period.from < to)
+      add_gap(period.groups[group].gaps, std::max(from, period.from), std::min(to, period.to));
+  }
+}
+
 void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day) {
   const auto for_each_hour = [&](const auto& by_hour, const auto& take) {
     for (const auto& [hour, value] : by_hour) {
@@ -138,11 +165,47 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
                     [&](Timestamp minute) { sum().first_covered = sum().first_covered.value_or(minute); });
     for_each_hour(group.drills_passed, [&](Timestamp, uint32_t count) { sum().drills_passed += count; });
     for_each_hour(group.drills_failed, [&](Timestamp, uint32_t count) { sum().drills_failed += count; });
-    for (const auto& [from, to] : group.gaps) {
-      if (from < period.to && period.from < to)
-        add_gap(sum().gaps, std::max(from, period.from), std::min(to, period.to));
+    add_gaps(period, name, group.gaps);
+  }
+}
+
+DaySums sums_of(Timestamp start, const ProtectionDay& day) {
+  PeriodProtection all{Timestamp::min(), Timestamp::max()};
+  add_day(all, start, day);
+  return {day.watched, {all.groups.begin(), all.groups.end()}};
+}
+
+// For a day that is wholly in the period. Days must come in order.
+void add_sums(PeriodProtection& period, const DaySums& sums) {
+  auto next = period.groups.begin();
+  for (const auto& [name, day] : sums.groups) {
+    next = period.groups.try_emplace(next, name);
+    GroupProtection& sum = (next++)->second;
+    if (day.worst_lag > sum.worst_lag) {
+      sum.worst_lag = day.worst_lag;
+      sum.worst_hour = day.worst_hour;
+    }
+    sum.unknown_minutes += day.unknown_minutes;
+    sum.drills_passed += day.drills_passed;
+    sum.drills_failed += day.drills_failed;
+    sum.unprotected_minutes += day.unprotected_minutes;
+    if (!sum.first_covered) sum.first_covered = day.first_covered;
+    add_gaps(period, name, day.gaps);
+  }
+}
+
+// Returns how many of its minutes were watched in the period, before `end`.
+uint64_t count_watched(PeriodProtection& period, Timestamp start, const MinutesOfDay& watched,
+                       Timestamp end) {
+  uint64_t count = 0;
+  for (const auto& [hour, all] : watched) {
+    for (uint64_t bits = all; bits != 0; bits &= bits - 1) {
+      const Timestamp minute = start + hours(hour) + minutes(std::countr_zero(bits));
+      if (!period.recorded_since) period.recorded_since = minute;
+      count += minute >= floor<minutes>(period.from) && minute < end ? 1 : 0;
     }
   }
+  return count;
 }
 
 }  // namespace
@@ -153,10 +216,12 @@ void PeriodProtection::add_present(const ClusterReport& cluster) {
   for (auto& [name, group] : today.groups) group.lag_unknown.clear();
   add_day(*this, floor<days>(cluster.time), today);
   // The keepers may not have seen a whole minute of it yet.
+  std::set<std::string_view> covered;
+  for (const GroupReport& group : cluster.groups) {
+    if (!is_exposed(group)) covered.insert(group.group.name);
+  }
   for (auto& [name, sum] : groups) {
-    const auto is_it = [&name](const GroupReport& each) { return each.group.name == name; };
-    const auto present = std::ranges::find_if(cluster.groups, is_it);
-    if (cluster.time - to < 1min && (present == cluster.groups.end() || is_exposed(*present)))
+    if (cluster.time - to < 1min && !covered.contains(name))
       sum.unprotected_minutes = std::max<uint64_t>(sum.unprotected_minutes, 1);
   }
   for (const GroupReport& group : cluster.groups) {
@@ -178,42 +243,77 @@ ProtectionRecord::ProtectionRecord(Kv& kv, RpcServer& server) : kv_(kv) {
   });
 }
 
-Task<> ProtectionRecord::update(Day day, std::function<void(ProtectionDay&)> change) {
-  while (true) {
-    auto [record, revision] = co_await load<ProtectionDay>(kv_, key_of(day));
-    const ProtectionDay before = record;
+// Returns false if something has changed meanwhile.
+Task<bool> ProtectionRecord::try_update(Day day, const Change& change, KvTransaction also) {
+  const std::optional<KvEntry> stored = co_await kv_.get(key_of(kDays, day));
+  also.expect.emplace_back(key_of(kDays, day), stored ? stored->revision : Revision{});
+  co_await offload(Pool::kBlocking, [&] {
+    const Bytes before = stored ? expand(*stored) : encode(ProtectionDay{});
+    auto record = decode<ProtectionDay>(before);
     change(record);
-    if (record == before) co_return;
-    if (!co_await replace(kv_, key_of(day), revision, record)) continue;
-    if (revision == Revision{}) co_await drop_oldest();
-    co_return;
+    const Bytes after = encode(record);
+    if (after.text() == before.text()) return;
+    also.changes.push_back({key_of(kDays, day), compress(after)});
+    also.changes.push_back({key_of(kSums, day), compress(encode(sums_of(day, record)))});
+  });
+  if (also.changes.empty()) co_return true;
+  if (!co_await kv_.commit(std::move(also))) co_return false;
+  may_have_too_many_ = may_have_too_many_ || !stored;
+  co_return true;
+}
+
+Task<> ProtectionRecord::update(Day day, Change change) {
+  while (!co_await try_update(day, change, {})) {
+  }
+}
+
+Task<> ProtectionRecord::convert_older_days() {
+  while (true) {
+    const KvListing listing = co_await kv_.list(std::string(kOlderDays));
+    if (listing.entries.empty()) co_return;
+    for (const KvEntry& entry : listing.entries) {
+      const Change take_in = [&](ProtectionDay& record) {
+        const auto older = decode<ProtectionDay>(entry.value);
+        merge(record, older);
+        add_drills(record, older);
+      };
+      // Another node may be at the same work.
+      if (!co_await try_update(day_of(entry), take_in,
+                               {.expect = {{entry.key, entry.revision}}, .changes = {{entry.key}}}))
+        break;
+    }
   }
 }
 
 // By count, so that one wrong clock cannot empty the record.
 Task<> ProtectionRecord::drop_oldest() {
-  const KvListing listing = co_await kv_.list(std::string(kPrefix));
-  for (size_t i = 0; i + kDaysKept < listing.entries.size(); ++i)
-    co_await kv_.commit({.changes = {{listing.entries[i].key, std::nullopt}}});
+  co_await convert_older_days();
+  const KvListing listing = co_await kv_.list(std::string(kSums));
+  for (size_t i = 0; i + kDaysKept < listing.entries.size(); ++i) {
+    const KvEntry& sums = listing.entries[i];
+    co_await kv_.commit({.changes = {{sums.key}, {key_of(kDays, day_of(sums))}}});
+  }
+  may_have_too_many_ = false;
 }
 
 Task<> ProtectionRecord::add(const ClusterReport& cluster) {
-  const Day today = floor<days>(cluster.time);
-  observe(seen_[today], cluster, exposed_);
+  const Hour this_hour = floor<hours>(cluster.time);
+  observe(seen_[this_hour], cluster, exposed_);
   exposed_.clear();
   for (const GroupReport& group : cluster.groups) {
     if (is_exposed(group)) exposed_.insert(group.group.name);
   }
-  if (!cluster.etcd_answered || (seen_.size() == 1 && seen_[today] == saved_)) co_return;
-  for (const auto& [day, seen] : seen_) {
+  if (!cluster.etcd_answered || (seen_.size() == 1 && seen_[this_hour] == saved_)) co_return;
+  for (const auto& [hour, seen] : seen_) {
     co_await with_timeout(kSavePatience, "saving the record of protection",
-                          update(day, [&](ProtectionDay& record) {
+                          update(floor<days>(hour), [&](ProtectionDay& record) {
                             merge(record, seen);
-                            if (day == today) mark_deleted_groups(record, cluster);
+                            if (hour == this_hour) mark_deleted_groups(record, cluster);
                           }));
   }
-  saved_ = seen_[today];
-  seen_ = {{today, saved_}};
+  saved_ = seen_[this_hour];
+  std::erase_if(seen_, [&](const auto& entry) { return entry.first != this_hour; });
+  if (may_have_too_many_) co_await drop_oldest();
 }
 
 Task<> ProtectionRecord::count_drill(std::string group, bool passed) {
@@ -229,18 +329,26 @@ Task<PeriodProtection> ProtectionRecord::sum_up(Timestamp from, Timestamp to) {
   // The last minute may not be saved yet.
   const Timestamp end = std::min<Timestamp>(floor<minutes>(to), floor<minutes>(runtime().wall_time() - 30s));
   uint64_t watched = 0;
-  for (const KvEntry& entry : (co_await kv_.list(std::string(kPrefix))).entries) {
-    const Timestamp start = Day(days(std::stoi(entry.key.substr(kPrefix.size()))));
-    const auto day = co_await offload(Pool::kCompute, [&] { return decode<ProtectionDay>(entry.value); });
-    add_day(period, start, day);
-    for (const auto& [hour, all] : day.watched) {
-      for (uint64_t bits = all; bits != 0; bits &= bits - 1) {
-        const Timestamp minute = start + hours(hour) + minutes(std::countr_zero(bits));
-        if (!period.recorded_since) period.recorded_since = minute;
-        watched += minute >= floor<minutes>(from) && minute < end ? 1 : 0;
+  co_await convert_older_days();
+  const KvListing listing = co_await kv_.list(std::string(kSums));
+  std::map<Day, KvEntry> edges;
+  for (const Day day : std::set<Day>{floor<days>(from), floor<days>(to)}) {
+    if (auto entry = co_await kv_.get(key_of(kDays, day))) edges[day] = *std::move(entry);
+  }
+  co_await offload(Pool::kBlocking, [&] {
+    for (const KvEntry& entry : listing.entries) {
+      const Day day = day_of(entry);
+      const auto sums = decode<DaySums>(expand(entry));
+      watched += count_watched(period, day, sums.watched, end);
+      if (edges.contains(day)) {
+        add_day(period, day, decode<ProtectionDay>(expand(edges.at(day))));
+      } else if (from < day && day < to) {
+        add_sums(period, sums);
+      } else {
+        for (const auto& [name, group] : sums.groups) add_gaps(period, name, group.gaps);
       }
     }
-  }
+  });
   const Timestamp begin = std::max<Timestamp>(floor<minutes>(from), period.recorded_since.value_or(end));
   if (begin < end) period.unwatched_minutes = floor<minutes>(end - begin).count() - watched;
   co_return period;

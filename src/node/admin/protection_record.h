@@ -1,5 +1,6 @@
 // How well each group has been protected, day by day, in etcd. The keepers add what each survey sees. Adding
-// the same thing twice changes nothing, so two of them need not agree on anything.
+// the same thing twice changes nothing, so two of them need not agree on anything. Each day is stored with
+// its sums, so a report reads the minutes of only the first and the last day of its period.
 #pragma once
 
 #include <set>
@@ -31,6 +32,7 @@ struct ProtectionDay {
 };
 
 // One group over a period. The lag and the drills are of the whole hours that it touches.
+// Stored: fields may only be appended, here and in the next.
 struct GroupProtection {
   std::optional<Duration> worst_lag;
   Timestamp worst_hour;
@@ -40,6 +42,11 @@ struct GroupProtection {
   uint64_t drills_failed = 0;
   uint64_t unprotected_minutes = 0;        // In which it was exposed.
   std::optional<Timestamp> first_covered;  // The start of the first minute in which it was only covered.
+};
+
+struct DaySums {
+  MinutesOfDay watched;
+  std::vector<std::pair<std::string, GroupProtection>> groups;  // By name. Gaps may begin on an earlier day.
 };
 
 struct PeriodProtection {
@@ -70,14 +77,19 @@ class ProtectionRecord {
 
  private:
   using Day = std::chrono::sys_days;
+  using Hour = std::chrono::sys_time<std::chrono::hours>;
+  using Change = std::function<void(ProtectionDay&)>;  // It runs on another thread.
 
-  Task<> update(Day day, std::function<void(ProtectionDay&)> change);
+  Task<bool> try_update(Day day, const Change& change, KvTransaction also);
+  Task<> update(Day day, Change change);
+  Task<> convert_older_days();
   Task<> drop_oldest();
   Task<> count_drill(std::string group, bool passed);
 
   Kv& kv_;
-  std::map<Day, ProtectionDay> seen_;  // Today, and earlier days until they are saved.
+  std::map<Hour, ProtectionDay> seen_;  // This hour, and earlier ones until they are saved.
   ProtectionDay saved_;
+  bool may_have_too_many_ = true;
   std::set<std::string> exposed_;  // The groups that were, in the last survey.
 };
 

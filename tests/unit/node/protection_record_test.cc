@@ -89,5 +89,74 @@ TEST_F(Record, HistoryThatWasGivenUpIsAGap) {
   EXPECT_TRUE(sum(0, 25, nothing).gaps.empty());
 }
 
+// Each group lags most at noon, is exposed for a minute, and passes a drill. The first has a gap over
+// midnight.
+ProtectionDay whole_day(int number, int groups) {
+  constexpr uint64_t kWholeHour = (uint64_t{1} << 60) - 1;
+  ProtectionDay day;
+  for (uint8_t hour = 0; hour < 24; ++hour) day.watched[hour] = kWholeHour;
+  for (int index = 0; index < groups; ++index) {
+    GroupDay& group = day.groups[fmt::format("g{}", index)];
+    for (uint8_t hour = 0; hour < 24; ++hour) group.worst_lag[hour] = 20 + runtime().random() % 8;
+    group.worst_lag[12] = 30 + number + (index == 0 ? 0 : runtime().random() % 64);
+    group.covered = day.watched;
+    group.exposed[3] = 1;
+    group.drills_passed[20] = 1;
+  }
+  day.groups["g0"].gaps[at(number * 1440 - 5)] = at(number * 1440 + 5);
+  return day;
+}
+
+// Stores the days as release 0.3.0 did.
+void with_older_days(int days, int groups, const std::function<Task<>(ProtectionRecord&, Kv&)>& test) {
+  sim::World world;
+  sim::SimKv etcd(world);
+  world.run([&]() -> Task<> {
+    const auto kv = etcd.attach();
+    for (int day = 1; day <= days; ++day)
+      co_await kv->commit(
+          {.changes = {{fmt::format("protection/{:06}", day), encode(whole_day(day, groups))}}});
+    RpcServer server;
+    server.handle<RecordDrillRequest>({}, [](auto, auto) -> Task<Done> { co_return Done{}; });
+    ProtectionRecord record(*kv, server);
+    co_await test(record, *kv);
+  });
+}
+
+TEST_F(Record, OlderDaysAreConvertedOnceAndSummedToTheMinute) {
+  with_older_days(9, 3, [](ProtectionRecord& record, Kv& kv) -> Task<> {
+    co_await parallel_for(2, 2, [&](size_t) -> Task<> {
+      const PeriodProtection period = co_await record.sum_up(at(2 * 1440 + 600), at(7 * 1440 - 2));
+      const GroupProtection& sum = period.groups.at("g0");
+      EXPECT_EQ(period.recorded_since, at(1440));
+      EXPECT_EQ(period.unwatched_minutes, 0U);
+      EXPECT_EQ(sum.worst_lag, 36s);
+      EXPECT_EQ(sum.worst_hour, at(6 * 1440 + 720));
+      EXPECT_EQ(sum.first_covered, at(2 * 1440 + 600));
+      EXPECT_EQ(sum.unprotected_minutes, 4U);
+      EXPECT_EQ(sum.drills_passed, 5U);
+      EXPECT_EQ(sum.gaps.size(), 5U);
+      EXPECT_EQ(sum.gaps.at(at(7 * 1440 - 5)), at(7 * 1440 - 2));
+    });
+    EXPECT_TRUE((co_await kv.list("protection/")).entries.empty());
+  });
+}
+
+TEST_F(Record, KeepsTheNewest400Days) {
+  with_older_days(402, 1, [](ProtectionRecord& record, Kv& kv) -> Task<> {
+    co_await record.add(survey_at(at(403 * 1440), at(0)));
+    EXPECT_EQ((co_await kv.list("protection")).entries.size(), 800U);
+    EXPECT_EQ((co_await record.sum_up(at(0), at(404 * 1440))).recorded_since, at(4 * 1440));
+  });
+}
+
+TEST_F(Record, AReportReadsAFewBytesForEachGroupAndDay) {
+  with_older_days(3, 2000, [](ProtectionRecord& record, Kv& kv) -> Task<> {
+    EXPECT_EQ((co_await record.sum_up(at(0), at(5 * 1440))).groups.at("g1999").drills_passed, 3U);
+    EXPECT_LT((co_await kv.get("protection-sums/000002")).value().value.size(), 2000U * 8);
+    EXPECT_LT((co_await kv.get("protection-days/000002")).value().value.size(), 2000U * 64);
+  });
+}
+
 }  // namespace
 }  // namespace varve
