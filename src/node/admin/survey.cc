@@ -3,6 +3,7 @@
 
 #include "node/admin/diagnosis.h"
 #include "node/admin/keepers.h"
+#include "node/log/each_log.h"
 
 namespace varve {
 namespace {
@@ -43,18 +44,72 @@ Task<> ask_node(RpcClient& rpc, NodeReport& node, bool is_keeper, FirstSeen& see
   }
 }
 
-Task<> ask_leader(ClusterClient& cluster, GroupReport& report) {
-  const std::string& name = report.group.name;
-  report.log = co_await cluster.call_leader(name, LogStatusRequest{}, kGroupPatience);
-  report.splitters =
-      co_await cluster.call_leader(name, SplitterNewsRequest{}, kGroupPatience + kSplitterFindsLeader);
-  if (report.group.policy.bookmark_every > 0s)
-    report.schedule = co_await cluster.call_leader(name, ScheduleNewsRequest{}, kGroupPatience);
+using Groups = std::map<GroupId, GroupReport*>;
+
+Groups groups_where(ClusterReport& report, const std::function<bool(const GroupReport&)>& is_wanted) {
+  Groups groups;
+  for (GroupReport& group : report.groups) {
+    if (is_wanted(group)) groups[group.group.id] = &group;
+  }
+  return groups;
 }
 
-Task<> ask_shipper(ClusterClient& cluster, GroupReport& report) {
-  if (report.log)
-    report.ship = co_await cluster.call_leader(report.group.name, ShipStatusRequest{}, kGroupPatience);
+// Puts a question to the leaders of many groups.
+class Leaders {
+ public:
+  Leaders(ClusterClient& cluster, const std::vector<NodeInfo>& nodes) : cluster_(cluster), nodes_(nodes) {}
+
+  // Each node is asked once, if that takes fewer calls. The groups that are left, as in a failover, are
+  // looked for one by one.
+  template <class Request, class Answer>
+  Task<> ask(Groups groups, Answer GroupReport::* answer, Duration patience) {
+    if (groups.size() > nodes_.size()) co_await ask_nodes<Request>(groups, answer);
+    const std::vector<Groups::value_type> left(groups.begin(), groups.end());
+    const auto ask_one = [&](GroupReport& group) -> Task<> {
+      group.*answer = co_await cluster_.call_leader(group.group.name, Request{}, patience);
+    };
+    co_await parallel_for(left.size(), kCallsAtOnce, [&](size_t index) {
+      return unless_unavailable(ask_one(*left[index].second), left[index].second->ship.trouble);
+    });
+  }
+
+ private:
+  // Takes those that answer out of `groups`. Once none is left, no silent node is waited for.
+  template <class Request, class Answer>
+  Task<> ask_nodes(Groups& groups, Answer GroupReport::* answer) {
+    const Promise<> all_answered;
+    const auto ask_one = [&](const NodeInfo& node) -> Task<> {
+      auto replies = co_await cluster_.rpc().call({node.address, node.name}, ForEachLog<Request>{},
+                                                  kEachLogPatience + kNodePatience);
+      for (auto& [id, reply] : replies) {
+        const auto found = groups.find(id);
+        if (found == groups.end() || !may_lead(node, *found->second)) continue;
+        found->second->*answer = std::move(reply);
+        groups.erase(found);
+      }
+      if (groups.empty()) all_answered.set();
+    };
+    std::string ignored;
+    co_await race(
+        all_answered.get(), parallel_for(nodes_.size(), kCallsAtOnce, [&](size_t index) -> Task<> {
+          const NodeInfo& node = nodes_[index];
+          if (std::ranges::any_of(groups, [&](const auto& entry) { return may_lead(node, *entry.second); }))
+            co_await unless_unavailable(ask_one(node), ignored);
+        }));
+  }
+
+  // A deposed leader may not know it, but it cannot give a LogStatus: that takes a tick.
+  static bool may_lead(const NodeInfo& node, const GroupReport& group) {
+    return !group.log || group.log->leader == node.name;
+  }
+
+  ClusterClient& cluster_;
+  const std::vector<NodeInfo>& nodes_;
+};
+
+bool has_leader(const GroupReport& group) { return group.log.has_value(); }
+bool has_schedule(const GroupReport& group) {
+  return group.splitters && group.group.policy.bookmark_every > 0s;
 }
 
 Task<> ask_history(ClusterClient& cluster, GroupReport& report) {
@@ -99,11 +154,19 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   } else {
     report.failed_volumes.clear();
   }
-  co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) -> Task<> {
-    GroupReport& group = report.groups[index];
-    if (options.with_history) co_await unless_unavailable(ask_history(cluster, group), group.ship.trouble);
-    co_await unless_unavailable(ask_leader(cluster, group), group.ship.trouble);
-  });
+  if (options.with_history) {
+    co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) {
+      return unless_unavailable(ask_history(cluster, report.groups[index]),
+                                report.groups[index].ship.trouble);
+    });
+  }
+  Leaders leaders(cluster, inventory.nodes);
+  co_await leaders.ask<LogStatusRequest>(groups_where(report, std::not_fn(has_leader)), &GroupReport::log,
+                                         kGroupPatience);
+  co_await leaders.ask<SplitterNewsRequest>(groups_where(report, has_leader), &GroupReport::splitters,
+                                            kGroupPatience + kSplitterFindsLeader);
+  co_await leaders.ask<ScheduleNewsRequest>(groups_where(report, has_schedule), &GroupReport::schedule,
+                                            kGroupPatience);
   for (const NodeInfo& node : inventory.nodes) {
     const auto may_hold_copy = [&](const GroupReport& group) {
       return !group.log || std::ranges::count(group.log->copies, node.name) > 0;
@@ -128,9 +191,8 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   co_await parallel_for(questions.size(), kCallsAtOnce,
                         [&](size_t index) { return std::move(questions[index]); });
   // Last, so that no wait for a silent node makes the lag older than it says.
-  co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) {
-    return unless_unavailable(ask_shipper(cluster, report.groups[index]), report.groups[index].ship.trouble);
-  });
+  co_await leaders.ask<ShipStatusRequest>(groups_where(report, has_leader), &GroupReport::ship,
+                                          kGroupPatience);
   diagnose(report);
   date_symptoms(report, seen);
   co_return report;

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "node/log/each_log.h"
 #include "protocol/frozen_bookmark.h"
 #include "protocol/orders.h"
 
@@ -19,8 +20,8 @@ constexpr Duration kLongestPause = 1min;
 
 BookmarkSchedule::BookmarkSchedule(LedLogs& logs, ClusterClient& cluster, RpcServer& server)
     : logs_(logs), cluster_(cluster) {
-  server.handle<ScheduleNewsRequest>(kViewersAndUp,
-                                     [this](auto, auto request) { return news(request.group); });
+  handle_for_each_log<ScheduleNewsRequest>(server, logs, kViewersAndUp,
+                                           [this](auto, auto request) { return news(request.group); });
   tasks_.spawn(run());
 }
 

@@ -1,5 +1,6 @@
 #include "node/hosts/splitter_watch.h"
 
+#include "node/log/each_log.h"
 #include "protocol/host_messages.h"
 
 namespace varve {
@@ -11,8 +12,9 @@ constexpr Duration kLookAgain = 20ms;
 
 SplitterWatch::SplitterWatch(LedLogs& logs, IsRevoked is_revoked, RpcServer& server)
     : logs_(logs), is_revoked_(std::move(is_revoked)) {
-  server.handle<SplitterNewsRequest>(
-      kViewersAndUp, [this](const Identity&, SplitterNewsRequest request) { return news(request.group); });
+  handle_for_each_log<SplitterNewsRequest>(
+      server, logs, kViewersAndUp,
+      [this](const Identity&, SplitterNewsRequest request) { return news(request.group); });
 }
 
 SplitterWatch::Term& SplitterWatch::term_of(const std::shared_ptr<GroupLog>& log) {

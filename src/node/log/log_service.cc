@@ -5,6 +5,7 @@
 #include "base/util/names.h"
 #include "node/log/balancer.h"
 #include "node/log/choose_nodes.h"
+#include "node/log/each_log.h"
 #include "node/log/frame_server.h"
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
@@ -186,7 +187,8 @@ class RunningLogService : public LogService {
                                    co_return health();
                                  });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
-    server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
+    handle_for_each_log<LogStatusRequest>(server, *this, kViewersAndUp,
+                                          std::bind_front(&RunningLogService::status, this));
     unshipped_gaps_.serve(server);
     serve_vouches(context_, server);
     server.handle<DeletedGroupsRequest>(

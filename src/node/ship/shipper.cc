@@ -1,5 +1,6 @@
 #include "node/ship/shipper.h"
 
+#include "node/log/each_log.h"
 #include "node/ship/batcher.h"
 #include "node/ship/bookmarks.h"
 
@@ -146,10 +147,10 @@ class NodeShipper : public Shipper, Sender {
 
   void handle_shipping() {
     RpcServer& server = parts_.server;
-    server.handle<ShipStatusRequest>(kViewersAndUp,
-                                     [this](Identity, ShipStatusRequest request) -> Task<ShipStatus> {
-                                       co_return co_await find(request.group)->status();
-                                     });
+    handle_for_each_log<ShipStatusRequest>(server, parts_.logs, kViewersAndUp,
+                                           [this](Identity, ShipStatusRequest request) -> Task<ShipStatus> {
+                                             co_return co_await find(request.group)->status();
+                                           });
     server.handle<ShipCountersRequest>(
         kViewersAndUp, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
     server.handle<WaitShippedRequest>(
