@@ -15,17 +15,6 @@ constexpr Duration kPatience = 5s;
 constexpr size_t kMostNotedGaps = 16;
 constexpr size_t kMostNotedWarnings = 4;
 
-NewRefusals refusals_since(const GroupState& released, const GroupState& committed) {
-  NewRefusals news{.as_of = committed.position};
-  const auto first = std::ranges::mismatch(committed.gaps, released.gaps).in1;
-  for (auto gap = first; gap != committed.gaps.end() && news.gaps.size() < kMostNotedGaps; ++gap) {
-    const Outage* known = find_outage(released.gaps, gap->from + 1ns);
-    if (known == nullptr || *known != *gap) news.gaps.push_back(*gap);
-  }
-  if (committed.withheld != released.withheld) news.withheld = committed.withheld;
-  return news;
-}
-
 // Past the limit the last one grows, which only warns of more moments.
 std::vector<Outage> warnings_since(const std::vector<Outage>& released, const std::vector<Outage>& committed,
                                    Timestamp until) {
@@ -59,6 +48,17 @@ const LogNote* find_note(const std::map<GroupId, LogNote>& notes, GroupId group)
 }
 
 }  // namespace
+
+NewRefusals refusals_since(const GroupState& released, const GroupState& committed) {
+  NewRefusals news{.as_of = committed.position};
+  const auto first = std::ranges::mismatch(committed.gaps, released.gaps).in1;
+  for (auto gap = first; gap != committed.gaps.end() && news.gaps.size() < kMostNotedGaps; ++gap) {
+    const Outage* known = find_outage(released.gaps, gap->from + 1ns);
+    if (known == nullptr || *known != *gap) news.gaps.push_back(*gap);
+  }
+  if (committed.withheld != released.withheld) news.withheld = committed.withheld;
+  return news;
+}
 
 LogNote make_note(Epoch epoch, const GroupState& committed, const GroupState& released) {
   return {epoch,

@@ -14,6 +14,7 @@ class Leader;
 class Supervisor;
 
 LogNote make_note(Epoch epoch, const GroupState& committed, const GroupState& released);
+NewRefusals refusals_since(const GroupState& released, const GroupState& committed);
 
 // For a log that ends short of `note`. Its lost records may have taken back moments that it still has.
 void add_verdicts(GroupState& state, const LogNote& note, const GroupState& released);

@@ -26,15 +26,15 @@ UnshippedGaps::UnshippedGaps(LogContext& context, const Supervisor& supervisor)
 void UnshippedGaps::serve(RpcServer& server) {
   server.handle<NewRefusalsRequest>(kViewersAndUp, std::bind_front(&UnshippedGaps::answer, this));
   server.handle<TellRefusalsRequest>({Role::kNode}, [this](Identity, TellRefusalsRequest news) -> Task<Done> {
-    hear(std::move(news));
+    for (const auto& [stream, refusals] : news.refusals) hear(stream, refusals);
     co_return Done{};
   });
 }
 
-void UnshippedGaps::hear(TellRefusalsRequest news) {
-  Heard& known = heard_[news.stream.group];
-  if (std::tie(known.epoch, known.refusals.as_of) <= std::tie(news.stream.epoch, news.refusals.as_of))
-    known = {news.stream.epoch, std::move(news.refusals), now()};
+void UnshippedGaps::hear(StreamId stream, const NewRefusals& refusals) {
+  Heard& known = heard_[stream.group];
+  if (std::tie(known.epoch, known.refusals.as_of) <= std::tie(stream.epoch, refusals.as_of))
+    known = {stream.epoch, refusals};
 }
 
 // The leaders that told this node's last life may be gone.
@@ -44,7 +44,7 @@ Task<> UnshippedGaps::load_notes() {
       const KvListing listing = co_await context_.kv.list(notes_key(""));
       for (const KvEntry& entry : listing.entries) {
         for (const auto& [group, note] : decode<std::map<GroupId, LogNote>>(entry.value)) {
-          if (!is_empty(note.refusals)) hear({{group, note.epoch}, note.refusals});
+          if (!is_empty(note.refusals)) hear({group, note.epoch}, note.refusals);
         }
       }
       co_return;
@@ -54,31 +54,34 @@ Task<> UnshippedGaps::load_notes() {
 }
 
 Task<> UnshippedGaps::keep_telling() {
-  for (;; co_await sleep_for(kLookEvery)) {
+  for (Instant repeated = now();; co_await sleep_for(kLookEvery)) {
     std::erase_if(heard_, [&](const auto& entry) {
       const Placement* placement = supervisor_.placement(entry.first);
       return placement != nullptr && placement->deleted;
     });
+    const bool repeats = now() - repeated >= kTellAgainAfter;
+    if (repeats) repeated = now();
+    TellRefusalsRequest news;
     for (const auto& leader : supervisor_.leaders()) {
       const StreamId stream{leader->group().id, leader->placement().open.epoch};
-      const TellRefusalsRequest news{
-          stream, make_note(stream.epoch, leader->committed(), leader->released()).refusals};
-      if (!must_tell(stream.group, news.refusals)) continue;
-      hear(news);
-      if (heard_.at(stream.group).epoch != stream.epoch) continue;  // It has a successor.
-      for (const auto& [node, info] : context_.directory.nodes().all()) {
-        if (node != context_.self) tasks_.spawn(tell(node, news));
-      }
+      const NewRefusals refusals = refusals_since(leader->released(), leader->committed());
+      if (!is_news(stream.group, refusals) && (!repeats || is_empty(refusals))) continue;
+      hear(stream, refusals);
+      const bool has_successor = heard_.at(stream.group).epoch != stream.epoch;
+      if (!has_successor) news.refusals[stream] = refusals;
+    }
+    if (news.refusals.empty()) continue;
+    for (const auto& [node, info] : context_.directory.nodes().all()) {
+      if (node != context_.self) tasks_.spawn(tell(node, news));
     }
   }
 }
 
-bool UnshippedGaps::must_tell(GroupId group, const NewRefusals& refusals) const {
+bool UnshippedGaps::is_news(GroupId group, const NewRefusals& refusals) const {
   const auto found = heard_.find(group);
   if (found == heard_.end()) return !is_empty(refusals);
-  const Heard& last = found->second;
-  return refusals.gaps != last.refusals.gaps || refusals.withheld != last.refusals.withheld ||
-         (!is_empty(refusals) && now() - last.at >= kTellAgainAfter);
+  const NewRefusals& last = found->second.refusals;
+  return refusals.gaps != last.gaps || refusals.withheld != last.withheld;
 }
 
 Task<> UnshippedGaps::tell(NodeName node, TellRefusalsRequest news) {

@@ -9,8 +9,7 @@ namespace varve {
 struct TellRefusalsRequest {
   static constexpr std::string_view kMethod = "log.tell_refusals";
   using Reply = Done;
-  StreamId stream;
-  NewRefusals refusals;
+  std::map<StreamId, NewRefusals> refusals;
 };
 
 class UnshippedGaps {
@@ -23,13 +22,12 @@ class UnshippedGaps {
   struct Heard {
     Epoch epoch;
     NewRefusals refusals;
-    Instant at;
   };
 
-  void hear(TellRefusalsRequest news);
+  void hear(StreamId stream, const NewRefusals& refusals);
   Task<> load_notes();
   Task<> keep_telling();
-  bool must_tell(GroupId group, const NewRefusals& refusals) const;
+  bool is_news(GroupId group, const NewRefusals& refusals) const;
   Task<> tell(NodeName node, TellRefusalsRequest news);
   NewRefusals recall(GroupId group) const;
   Task<NewRefusals> answer(Identity caller, NewRefusalsRequest request) const;
