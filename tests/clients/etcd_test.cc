@@ -105,6 +105,48 @@ TEST_F(EtcdTest, CommitsOnlyWhatIsExpected) {
   });
 }
 
+TEST_F(EtcdTest, CallsThatShareARequestHaveTheirOwnOutcomes) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    constexpr size_t kCalls = 300;
+    const Revision guard = co_await put("guard", "");
+    std::vector<std::optional<Revision>> outcomes(kCalls);
+    co_await parallel_for(kCalls, kCalls, [&](size_t i) -> Task<> {
+      const std::string key = std::to_string(i);
+      KvTransaction transaction{.expect = {{"guard", i % 3 == 0 ? guard + 1 : guard}, {key, {}}},
+                                .changes = {{key, text(key)}, {key + "-absent"}}};
+      if (i == 100) {
+        transaction.changes.push_back({key, text("twice")});
+        EXPECT_TRUE(co_await error_of(etcd_->commit(transaction)));
+        co_return;
+      }
+      outcomes[i] = co_await etcd_->commit(transaction);
+      EXPECT_EQ(outcomes[i].has_value(), i % 3 != 0) << i;
+    });
+    EXPECT_LT(std::set(outcomes.begin(), outcomes.end()).size(), 12U);
+    co_await parallel_for(2 * kCalls, 2 * kCalls, [&](size_t call) -> Task<> {
+      const std::string key = std::to_string(call / 2);
+      const std::optional<KvEntry> entry = co_await etcd_->get(key);
+      EXPECT_EQ(entry ? std::optional(entry->revision) : std::nullopt, outcomes[call / 2]) << key;
+      EXPECT_TRUE(!entry || entry->value == text(key)) << key;
+    });
+  });
+}
+
+TEST_F(EtcdTest, OfCommitsThatExcludeEachOtherOneWins) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    std::array<int, 20> winners{};
+    // Each of a pair writes the key that the other expects to be absent.
+    co_await parallel_for(2 * winners.size(), 2 * winners.size(), [&](size_t i) -> Task<> {
+      if (co_await etcd_->commit(
+              {.expect = {{std::to_string(i ^ 1U), {}}}, .changes = {{std::to_string(i), text("")}}}))
+        ++winners[i / 2];
+    });
+    EXPECT_THAT(winners, testing::Each(1));
+  });
+}
+
 TEST_F(EtcdTest, TakesChangesAgainAfterItsQuotaWasFull) {
   quota_ = 16 * kMiB;
   start(3);

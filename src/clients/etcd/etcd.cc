@@ -2,18 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/lexical_cast/try_lexical_convert.hpp>
 #include <set>
 
 #include "base/runtime/scope.h"
 #include "base/util/base64.h"
 #include "base/util/error.h"
-#include "clients/etcd/etcd_gateway.h"
+#include "clients/etcd/etcd_batches.h"
+#include "clients/etcd/etcd_json.h"
 
 namespace varve {
 namespace {
 
-using Json = nlohmann::json;
+using namespace etcd_json;
 
 // etcd limits a page only by its keys, and a read that takes long counts as a silent member. So pages begin
 // small, and follow the size of the values.
@@ -26,36 +26,6 @@ constexpr size_t kPageBytes = 512 * kKiB;
 // change, so a sound watch is silent for two or three of them.
 constexpr Duration kSilence = Etcd::kWatchProgressEvery;
 constexpr int kSilencesOfADeadWatch = 6;
-
-// The gateway writes 64-bit numbers as text, and leaves out every field that is zero or empty.
-template <class T>
-T field_of(const Json& object, const char* field, T absent) try {
-  return object.value(field, absent);
-} catch (const Json::exception&) {
-  throw Error(ErrorCode::kUnavailable, "etcd's reply has a malformed {}", field);
-}
-
-std::string text(const Json& object, const char* field) { return field_of(object, field, std::string()); }
-bool flag(const Json& object, const char* field) { return field_of(object, field, false); }
-std::string bytes(const Json& object, const char* field) { return from_base64(text(object, field)); }
-Json part(const Json& object, const char* field) { return field_of(object, field, Json::object()); }
-Json::array_t items(const Json& object, const char* field) {
-  return field_of(object, field, Json::array_t());
-}
-
-uint64_t number(const Json& object, const char* field) {
-  uint64_t value = 0;
-  if (!boost::conversion::try_lexical_convert(field_of(object, field, std::string("0")), value))
-    throw Error(ErrorCode::kUnavailable, "etcd's reply has a malformed {}", field);
-  return value;
-}
-
-Revision revision_of(const Json& reply) { return {number(part(reply, "header"), "revision")}; }
-
-KvEntry entry_of(const Json& pair, size_t prefix_size) {
-  return {
-      bytes(pair, "key").erase(0, prefix_size), Bytes(bytes(pair, "value")), {number(pair, "mod_revision")}};
-}
 
 // The first key after all those that start with `prefix`. To etcd, a zero byte means "no end".
 std::string end_of(std::string prefix) {
@@ -136,7 +106,9 @@ class Etcd::Watch : public KvWatch {
 };
 
 Etcd::Etcd(EtcdOptions options)
-    : gateway_(std::make_unique<Gateway>(options)), prefix_(std::move(options.prefix)) {}
+    : gateway_(std::make_unique<Gateway>(options)),
+      prefix_(std::move(options.prefix)),
+      batches_(std::make_unique<Batches>(*gateway_, prefix_)) {}
 Etcd::~Etcd() = default;
 
 void Etcd::use_endpoints(const std::vector<Address>& endpoints) { gateway_->use_endpoints(endpoints); }
@@ -144,11 +116,7 @@ uint64_t Etcd::term() const {
   return gateway_->term().is_null() ? 0 : number({{"term", gateway_->term()}}, "term");
 }
 
-Task<std::optional<KvEntry>> Etcd::get(std::string key) {
-  const Json reply = co_await gateway_->read("kv/range", {{"key", to_base64(prefix_ + key)}});
-  const auto pairs = items(reply, "kvs");
-  co_return pairs.empty() ? std::nullopt : std::optional(entry_of(pairs.front(), prefix_.size()));
-}
+Task<std::optional<KvEntry>> Etcd::get(std::string key) { return batches_->get(std::move(key)); }
 
 size_t Etcd::next_page_keys(size_t keys, size_t bytes) {
   return std::clamp<size_t>(kPageBytes * keys / (bytes + 1), 1, std::min(kPageGrowth * keys, kMostPageKeys));
@@ -182,20 +150,7 @@ Task<KvListing> Etcd::list(std::string prefix) {
 }
 
 Task<std::optional<Revision>> Etcd::commit(KvTransaction transaction) {
-  Json request{{"compare", Json::array()}, {"success", Json::array()}};
-  for (const auto& [key, revision] : transaction.expect) {
-    request["compare"].push_back({{"key", to_base64(prefix_ + key)},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", revision.value}});
-  }
-  for (const KvChange& change : transaction.changes) {
-    Json operation{{"key", to_base64(prefix_ + change.key)}};
-    if (change.value) operation["value"] = to_base64(change.value->text());
-    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
-  }
-  const Json reply = co_await gateway_->write("kv/txn", std::move(request));
-  co_return flag(reply, "succeeded") ? std::optional(revision_of(reply)) : std::nullopt;
+  return batches_->commit(std::move(transaction));
 }
 
 std::unique_ptr<KvWatch> Etcd::watch(std::string prefix, Revision after) {

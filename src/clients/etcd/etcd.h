@@ -67,8 +67,10 @@ class Etcd : public Kv {
  private:
   class Gateway;
   class Watch;
+  class Batches;
   std::unique_ptr<Gateway> gateway_;
   std::string prefix_;
+  std::unique_ptr<Batches> batches_;
 };
 
 }  // namespace varve

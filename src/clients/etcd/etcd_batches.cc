@@ -1,0 +1,144 @@
+#include "clients/etcd/etcd_batches.h"
+
+#include "clients/etcd/etcd_json.h"
+
+namespace varve {
+namespace {
+
+using namespace etcd_json;
+
+// etcd allows 128 operations, in a transaction and one that is nested in it together.
+constexpr size_t kMostInBatch = 64;
+constexpr size_t kMostSharedOperations = 16;
+constexpr size_t kLargestShared = 16 * kKiB;
+
+constexpr size_t kWorthALogEntry = 3;  // Keys. See read_together().
+
+// A read that takes long counts as a silent member, and many large values in one reply would.
+constexpr size_t kLargestReply = 2 * kMiB;
+constexpr Duration kReadAloneFor = 1min;
+
+bool changes_key(const KvTransaction& transaction, const std::string& key) {
+  return std::ranges::count(transaction.changes, key, &KvChange::key) > 0;
+}
+
+// etcd refuses a whole request for one part that is too large, or changes a key twice.
+bool may_share(const KvTransaction& transaction) {
+  if (std::max(transaction.expect.size(), transaction.changes.size()) > kMostSharedOperations) return false;
+  size_t size = 0;
+  for (const KvChange& change : transaction.changes) {
+    if (std::ranges::count(transaction.changes, change.key, &KvChange::key) > 1) return false;
+    size += change.value ? change.value->size() : 0;
+  }
+  return size <= kLargestShared;
+}
+
+bool bears_on(const KvTransaction& one, const KvTransaction& other) {
+  return std::ranges::any_of(other.expect, [&](const auto& each) { return changes_key(one, each.first); }) ||
+         std::ranges::any_of(other.changes, [&](const auto& each) { return changes_key(one, each.key); });
+}
+
+// etcd checks all the expectations of a request before it makes any change. That equals one transaction
+// after the other only if none changes a key of another.
+bool may_join(const std::vector<KvTransaction>& batch, const KvTransaction& next) {
+  return batch.size() < kMostInBatch && may_share(batch.front()) && may_share(next) &&
+         std::ranges::none_of(
+             batch, [&](const auto& each) { return bears_on(each, next) || bears_on(next, each); });
+}
+
+Json request_for(const KvTransaction& transaction, const std::string& prefix) {
+  Json request{{"compare", Json::array()}, {"success", Json::array()}};
+  for (const auto& [key, revision] : transaction.expect) {
+    request["compare"].push_back({{"key", to_base64(prefix + key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", revision.value}});
+  }
+  for (const KvChange& change : transaction.changes) {
+    Json operation{{"key", to_base64(prefix + change.key)}};
+    if (change.value) operation["value"] = to_base64(change.value->text());
+    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
+  }
+  return request;
+}
+
+// A transaction without conditions, of requests of one `kind`.
+Json join(const std::string& kind, Json::array_t requests) {
+  for (Json& request : requests) request = {{"request_" + kind, std::move(request)}};
+  return {{"success", std::move(requests)}};
+}
+
+// A part that is missing would pass for an absent key, or a commit that was not applied.
+Json::array_t split(const std::string& kind, const Json& reply, size_t count) {
+  const std::string field = "response_" + kind;
+  Json::array_t parts;
+  for (const Json& response : items(reply, "responses")) {
+    if (response.contains(field)) parts.push_back(response[field]);
+  }
+  if (parts.size() != count) throw Error(ErrorCode::kUnavailable, "etcd's reply lacks a {}", field);
+  return parts;
+}
+
+}  // namespace
+
+Etcd::Batches::Batches(Gateway& gateway, std::string prefix)
+    : gateway_(gateway),
+      prefix_(std::move(prefix)),
+      reads_([this](const auto& keys,
+                    const auto&) { return keys.size() < kMostInBatch && now() >= reads_alone_until_; },
+             std::bind_front(&Batches::get_all, this)),
+      commits_(may_join, std::bind_front(&Batches::commit_all, this)) {}
+
+// etcd 3.5.0 to 3.5.6 crashes if a client leaves during a transaction that only reads. One that is nested in
+// another goes through its log, where the client no longer matters.
+Task<Json::array_t> Etcd::Batches::read_together(Json::array_t ranges) {
+  const size_t count = ranges.size();
+  try {
+    const Json reply =
+        co_await gateway_.read("kv/txn", join("txn", Json::array_t(1, join("range", std::move(ranges)))));
+    co_return split("range", split("txn", reply, 1).front(), count);
+  } catch (const Error&) {  // The values may be large, or etcd full.
+    reads_alone_until_ = now() + kReadAloneFor;
+    throw;
+  }
+}
+
+Task<std::vector<std::optional<KvEntry>>> Etcd::Batches::get_all(const std::vector<std::string>& keys) {
+  std::map<std::string_view, std::optional<KvEntry>> found;
+  for (const std::string& key : keys) found[key];
+  Json::array_t ranges;
+  for (const auto& [key, entry] : found) ranges.push_back({{"key", to_base64(prefix_ + std::string(key))}});
+  Json::array_t replies(ranges.size());
+  if (ranges.size() >= kWorthALogEntry) {
+    replies = co_await read_together(std::move(ranges));
+  } else {
+    co_await parallel_for(ranges.size(), ranges.size(), [&](size_t index) -> Task<> {
+      replies[index] = co_await gateway_.read("kv/range", ranges[index]);
+    });
+  }
+  size_t size = 0;
+  for (auto reply = replies.begin(); auto& [key, entry] : found) {
+    for (const Json& pair : items(*reply++, "kvs"))
+      size += entry.emplace(entry_of(pair, prefix_.size())).value.size();
+  }
+  if (size > kLargestReply) reads_alone_until_ = now() + kReadAloneFor;
+  std::vector<std::optional<KvEntry>> entries;
+  entries.reserve(keys.size());
+  for (const std::string& key : keys) entries.push_back(found.at(key));
+  co_return entries;
+}
+
+Task<std::vector<std::optional<Revision>>> Etcd::Batches::commit_all(
+    const std::vector<KvTransaction>& transactions) {
+  Json::array_t requests;
+  for (const KvTransaction& transaction : transactions) requests.push_back(request_for(transaction, prefix_));
+  const bool is_alone = transactions.size() == 1;
+  Json request = is_alone ? std::move(requests.front()) : join("txn", std::move(requests));
+  const Json reply = co_await gateway_.write("kv/txn", std::move(request));
+  std::vector<std::optional<Revision>> revisions;
+  for (const Json& each : is_alone ? Json::array_t(1, reply) : split("txn", reply, transactions.size()))
+    revisions.push_back(flag(each, "succeeded") ? std::optional(revision_of(reply)) : std::nullopt);
+  co_return revisions;
+}
+
+}  // namespace varve

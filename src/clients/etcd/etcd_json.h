@@ -1,0 +1,47 @@
+// Reading the replies of etcd's JSON gateway.
+#pragma once
+
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/util/base64.h"
+#include "base/util/error.h"
+#include "clients/etcd/kv.h"
+
+namespace varve::etcd_json {
+
+using Json = nlohmann::json;
+
+// The gateway writes 64-bit numbers as text, and leaves out every field that is zero or empty.
+template <class T>
+T field_of(const Json& object, const char* field, T absent) try {
+  return object.value(field, absent);
+} catch (const Json::exception&) {
+  throw Error(ErrorCode::kUnavailable, "etcd's reply has a malformed {}", field);
+}
+
+inline std::string text(const Json& object, const char* field) {
+  return field_of(object, field, std::string());
+}
+inline bool flag(const Json& object, const char* field) { return field_of(object, field, false); }
+inline std::string bytes(const Json& object, const char* field) { return from_base64(text(object, field)); }
+inline Json part(const Json& object, const char* field) { return field_of(object, field, Json::object()); }
+inline Json::array_t items(const Json& object, const char* field) {
+  return field_of(object, field, Json::array_t());
+}
+
+inline uint64_t number(const Json& object, const char* field) {
+  uint64_t value = 0;
+  if (!boost::conversion::try_lexical_convert(field_of(object, field, std::string("0")), value))
+    throw Error(ErrorCode::kUnavailable, "etcd's reply has a malformed {}", field);
+  return value;
+}
+
+inline Revision revision_of(const Json& reply) { return {number(part(reply, "header"), "revision")}; }
+
+inline KvEntry entry_of(const Json& pair, size_t prefix_size) {
+  return {
+      bytes(pair, "key").erase(0, prefix_size), Bytes(bytes(pair, "value")), {number(pair, "mod_revision")}};
+}
+
+}  // namespace varve::etcd_json
