@@ -146,7 +146,10 @@ void Attachment::ask() {
 Task<Location> Attachment::watch_for_successor(Location at) {
   const auto is_stalled = [&] { return awaits_answer() && now() - quiet_since_ >= kWriteIsSuspicious; };
   while (true) {
-    while (!is_stalled()) co_await sleep_for(cluster_.beat().until_next(kWriteIsSuspicious / 2));
+    while (!is_stalled()) {
+      co_await sleep_for(awaits_answer() ? quiet_since_ + kWriteIsSuspicious - now()
+                                         : cluster_.beat().until_next(kWriteIsSuspicious));
+    }
     const Promise<Location> successor;
     Scope search;
     search.spawn([&]() -> Task<> {

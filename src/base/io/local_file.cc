@@ -7,6 +7,7 @@
 #include "base/io/uring.h"
 #include "base/runtime/background.h"
 #include "base/runtime/event_loop.h"
+#include "base/runtime/short_jobs.h"
 #include "base/util/error.h"
 
 namespace varve {
@@ -14,6 +15,8 @@ namespace {
 
 // Up to this size, the copy into aligned memory is too short to be worth another thread.
 constexpr size_t kMaxUringWrite = 1 * kMiB;
+
+constexpr size_t kMaxShortWrite = 4 * kKiB;
 
 // Messages that this turn has queued leave first: their way is longer.
 Task<> end_of_turn() {
@@ -73,10 +76,12 @@ bool LocalFile::open_direct() {
 
 Task<> LocalFile::write_cached(uint64_t offset, Chain content, bool synced) {
   const uint64_t end = offset + size_of(content);
-  co_await in_background([file = file_, offset, content = std::move(content), synced] {
+  auto write = [file = file_, offset, content = std::move(content), synced] {
     file->write(offset, content);
     if (synced) file->sync();
-  });
+  };
+  const bool is_short = !synced && end - offset <= kMaxShortWrite;
+  co_await (is_short ? as_short_job(std::move(write)) : in_background(std::move(write)));
   if (end > offset) size_ = std::max(size_, end);
 }
 

@@ -30,6 +30,10 @@ constexpr int kComputeNiceness = 10;
 constexpr int kRoundsInTurn = 16;
 constexpr int kRoundsAfterClosing = 2;
 
+constexpr Duration kLongTimer = 150ms;
+constexpr int kSlackShare = 32;
+constexpr Duration kMostSlack = 20ms;
+
 thread_local EventLoop* this_threads_loop = nullptr;
 
 bool is_ignored(int signal) {
@@ -47,19 +51,27 @@ void prepare_process() {
 }
 
 // Most timers are timeouts that never ring, so setting and cancelling one makes no system call.
+// Thousands of groups and volumes each look at something a few times a second. So a long timer may ring a
+// little late, with its neighbours, and they wake the process once. Timers still ring in order.
 class TimerQueue {
  public:
   explicit TimerQueue(asio::io_context& context) : alarm_(context) {}
 
   std::unique_ptr<Runtime::Timer> add(Instant when, Runtime::Callback callback) {
     const Key key{when, ++added_};
-    waiting_.emplace(key, std::move(callback));
-    arm(when);
+    const Instant latest = latest_for(when);
+    waiting_.emplace(key, Waiting{latest, std::move(callback)});
+    arm(latest);
     return std::make_unique<Entry>(*this, key);
   }
 
  private:
   using Key = std::pair<Instant, uint64_t>;
+
+  struct Waiting {
+    Instant latest;
+    Runtime::Callback callback;
+  };
 
   struct Entry : Runtime::Timer {
     Entry(TimerQueue& in, Key at) : queue(in), key(std::move(at)) {}
@@ -67,6 +79,12 @@ class TimerQueue {
     TimerQueue& queue;
     Key key;
   };
+
+  static Instant latest_for(Instant when) {
+    const Instant now = Instant::clock::now();
+    if (when < now + kLongTimer || when > Instant::max() - kMostSlack) return when;
+    return when + std::min<Duration>((when - now) / kSlackShare, kMostSlack);
+  }
 
   void arm(Instant when) {
     if (when >= armed_) return;
@@ -80,16 +98,19 @@ class TimerQueue {
   void ring() {
     const Instant now = Instant::clock::now();
     while (!waiting_.empty() && waiting_.begin()->first.first <= now) {
-      waiting_.extract(waiting_.begin()).mapped()();
+      waiting_.extract(waiting_.begin()).mapped().callback();
     }
     armed_ = Instant::max();
-    if (!waiting_.empty()) arm(waiting_.begin()->first.first);
+    Instant next = Instant::max();
+    for (auto each = waiting_.begin(); each != waiting_.end() && each->first.first < next; ++each)
+      next = std::min(next, each->second.latest);
+    arm(next);
   }
 
   asio::steady_timer alarm_;
   Instant armed_ = Instant::max();
   uint64_t added_ = 0;
-  std::map<Key, Runtime::Callback> waiting_;
+  std::map<Key, Waiting> waiting_;
 };
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "base/runtime/background.h"
 #include "base/runtime/poller.h"
 #include "base/runtime/scope.h"
+#include "base/runtime/short_jobs.h"
 #include "base/runtime/thread_pool.h"
 #include "host/splitter/durable_editor.h"
 #include "host/splitter/tracer.h"
@@ -183,7 +184,9 @@ class ThreadedPrimary : public FilePrimary {
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
 
-  Task<Traces> traces() override { return on_worker(&OpenPrimary::traces); }
+  Task<Traces> traces() override {
+    co_return co_await as_short_job([open = open_] { return open->traces(); });
+  }
 
   // Volumes that ask together share one search, and must not each keep a thread waiting for it.
   Task<> search_for_writers() override {

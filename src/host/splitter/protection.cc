@@ -54,7 +54,7 @@ Task<> Protection::glance() { return changed_.wait_for(replica_.host.cluster.bea
 Task<Error> Protection::wait_for_failure() {
   while (true) {
     if (const auto& failure = replica_.path.failure()) co_return *failure;
-    co_await glance();
+    co_await changed_.wait_for(replica_.host.cluster.beat().until_next(1s));  // Or the next look tells it.
   }
 }
 

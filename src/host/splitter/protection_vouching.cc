@@ -137,12 +137,14 @@ Task<> Protection::keep_looking() {
   const Duration period = std::min(turns * kBetweenLooks, kLongestBetweenLooks);
   while (true) {
     co_await sleep_for(replica_.host.cluster.beat().until_next(period));
-    if (replica_.path.failure() || replica_.path.passes_through()) co_return;
+    if (replica_.path.failure() || replica_.path.passes_through()) co_return changed_.notify();
     co_await replica_.look();
     if (!replica_.path.logging_period()) continue;
     const bool has_news =
         replica_.ledger.noted() > reported_ || replica_.path.has_unreported() || replica_.shared;
-    if (has_news || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2) report_check();
+    // On the beat, so that the reports of a host's idle volumes travel and are saved together.
+    const Instant next_beat = now() + replica_.host.cluster.beat().until_next(kReportCheckEvery);
+    if (has_news || reported_at_ < next_beat - kReportCheckEvery) report_check();
   }
 }
 

@@ -8,6 +8,7 @@ namespace varve::splitter {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kLookOnlyToWarnEvery = 500ms;
 
 // Once another volume has put the group inside a gap, a second long stall would buy nothing.
 constexpr Duration kStallInsideGap = 200ms;
@@ -36,7 +37,8 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
   Instant& group_alone = replica.host.last_alone[replica.name.group];
   Instant looked = now();
   Instant woke;
-  for (;; co_await sleep_for(replica.host.cluster.beat().until_next(kLookEvery))) {
+  const auto period = [&] { return note.max_stall ? kLookEvery : kLookOnlyToWarnEvery; };
+  for (;; co_await sleep_for(replica.host.cluster.beat().until_next(period()))) {
     if (now() - std::exchange(looked, now()) > kSuspension) woke = now();
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();

@@ -70,7 +70,9 @@ Task<std::vector<Order>> OrderRelay::hand_out(Identity caller, PollOrdersRequest
     }
     return orders;
   };
-  if (unanswered().empty()) co_await inbox->filled.wait_for(kOrderPollLasts);
+  // The polls of a group end together, so those of one host share their packets.
+  const Duration phase = now().time_since_epoch() + Duration(request.group.value % kOrderPollLasts.count());
+  if (unanswered().empty()) co_await inbox->filled.wait_for(kOrderPollLasts - (phase % kOrderPollLasts));
   co_return unanswered();
 }
 
