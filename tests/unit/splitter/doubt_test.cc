@@ -142,6 +142,11 @@ TEST(Doubt, AGapThatOnlyTheLeaderKnowsOfStopsOldAndNewReaders) {
     }
 
     const sim::StoreFaults usual = std::exchange(estate.store.faults(), {.least = 3s, .most = 3s});
+    // A gap without writes needs no upload to enter etcd's catalogue, so an earlier commit must be in its
+    // way.
+    Scope shipping;
+    shipping.spawn(deliver(estate.ship(), Promise<>()));
+    co_await sleep_for(100ms);
     co_await host.start();
     co_await sleep_for(200ms);
     EXPECT_THAT((co_await Reader(estate, false).source.reload())->state.gaps, IsEmpty());
