@@ -34,6 +34,7 @@ SHORT_RUNS = [
     "first_read --writes 2000 --moments 1",
     "grey processor --nodes 3 --groups 4 --hosts 2 --rate 0.5MB/s --calm 1 --seconds 2",
     "lag --rounds 1",
+    "large_estate --nodes 3 --groups 5 --volumes 2 --rate 0.2MB/s --seconds 1",
     "long_lists changes --millions 0.04 0.08",
     "losses --lose node all --nodes 3 --groups 4 --hosts 2 --rate 0.2MB/s --calm 1",
     "many_volumes --volumes 4 --written 0 2 --kills 1",
