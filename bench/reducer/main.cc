@@ -15,7 +15,6 @@
 #include "base/runtime/scope.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
-#include "node/reduce/old_blocks.h"
 #include "stored/pack/pack_reader.h"
 
 namespace varve::bench {
@@ -231,7 +230,6 @@ int main(int argc, char** argv) try {
   app.add_option("--parts", options.parts, "Cuts streams in time, into groups")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
-  app.add_flag("--old-blocks", varve::uses_old_blocks, "Each write may copy from the block that it replaces");
   app.add_flag("--cold", options.cold, "Also measures what a read of 8 KiB downloads");
   auto* scratch =
       app.add_option("--scratch", options.scratch, "A folder for the node's files, which are kept");

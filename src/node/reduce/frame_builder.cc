@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/util/error.h"
-#include "node/reduce/old_blocks.h"
 
 namespace varve {
 namespace {
@@ -64,7 +63,6 @@ FrameBuilder::FrameBuilder(const CacheView& cache, FrameId id, uint64_t offset, 
   built_->frame.literals_owner = literals_.data;
   cache_.add(built_);
   cached_sources_[built_.get()] = stored_sources_[id] = Step::kSelf;
-  if (uses_old_blocks) stored_.old_blocks = std::make_unique<SliceCutter>(cache_, *built_);
   if (plan.cuts_slices) stored_.cutter = std::make_unique<SliceCutter>(cache_, *built_);
 }
 
@@ -248,11 +246,6 @@ void FrameBuilder::add(const Block& block) {
   matcher_.remember(block, {built_.get(), start}, plan_.admission.has_credit(block.volume));
   note_hooks(block, start);
   if (stored_.cutter) cut_slices(block, start, matches);
-  if (!stored_.old_blocks || block.is_unfolded) return;
-  for (uint32_t at = 0; at < block.content.size(); at += kUsualSlice) {
-    const ByteView page = block.content.subspan(at, std::min(size32(block.content) - at, kUsualSlice));
-    stored_.old_blocks->add(start + at, page, block.anchors, start, &block);
-  }
 }
 
 uint32_t FrameBuilder::add_fold(std::span<const Block> blocks, uint32_t text_length, uint32_t length) {

@@ -17,7 +17,6 @@ struct BuiltFrame {
   std::vector<Hook> hooks;  // Of its literals: another node can use nothing else without fetching the bases.
   std::unique_ptr<SliceCutter> cutter;  // If the plan has slices. It is of use only until the lane ends.
   BlockSums sums;
-  std::unique_ptr<SliceCutter> old_blocks;
 };
 
 struct FramePlan {

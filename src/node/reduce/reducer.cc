@@ -9,7 +9,6 @@
 #include "node/reduce/effort.h"
 #include "node/reduce/lane.h"
 #include "node/reduce/load_meter.h"
-#include "node/reduce/old_blocks.h"
 #include "node/reduce/peer_caches.h"
 #include "node/reduce/unfolder.h"
 #include "stored/pack/pack_file.h"
@@ -237,7 +236,6 @@ class Reducer::Pipeline {
     std::erase_if(borrowed,
                   [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
     const CacheView view = co_await offload(Pool::kBrief, [&] { return CacheView(cache_); });
-    if (uses_old_blocks) lent = old_blocks_.replaced_by(batch);
     std::vector<OldFrame> slices;
     if (uses_disk()) slices = co_await disk_->recall(batch, view, options_.cache_size / 2, std::move(lent));
     co_await drop_too_new(slices);
@@ -318,11 +316,6 @@ class Reducer::Pipeline {
     turn_changed_.notify();
     for (const auto& [volume, bytes] : lane.savings()) unfolder_.saved(volume, bytes);
     for (std::vector<BuiltFrame>& frames : work.packs) {
-      for (const BuiltFrame& frame : frames) {
-        if (!frame.old_blocks) continue;
-        old_blocks_.keep(
-            co_await offload(Pool::kCompute, [&] { return frame.old_blocks->finish(SlicePacking::kPlain); }));
-      }
       if (plan.cuts_slices && co_await disk_->takes_built_within(call.waits_until - now()))
         co_await cut_slices(frames.front().content.pack, frames);
     }
@@ -377,7 +370,6 @@ class Reducer::Pipeline {
   FrameCache cache_;
   std::optional<DiskCache> disk_;
   std::optional<PeerCaches> peers_;
-  OldBlocks old_blocks_;
   Admission admission_;
   Borrower borrower_{bucket_};
   EffortDial dial_;
