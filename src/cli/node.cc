@@ -14,6 +14,7 @@
 #include "node/admin/upgrade_desk.h"
 #include "node/etcd/member.h"
 #include "node/etcd/node_client.h"
+#include "node/reduce/cache_memory.h"
 #include "node/web/site.h"
 
 namespace varve::cli {
@@ -28,9 +29,10 @@ constexpr uint64_t kBatchesOfRecentRecords = 2;
 
 constexpr Duration kLongStart = 15s;
 
-// What the cores reduce in about 15 s of a burst. With the most, a node stays within 8 GB.
-uint64_t cache_size_for_this_machine() {
-  return std::min<uint64_t>({usable_cores() * 384 * kMiB, usable_memory() / 6, 3 * kGiB});
+// What the cores reduce in about 15 s of a burst.
+uint64_t cache_size_for_this_machine(const NodeConfig& node) {
+  return std::min<uint64_t>(
+      {usable_cores() * 384 * kMiB, usable_memory() / 6, most_for_recent_data(disk_cache_size(node))});
 }
 
 Task<> serve(Invocation& invocation) {
@@ -56,7 +58,7 @@ Task<> serve(Invocation& invocation) {
   }));
   S3Store& store = invocation.configured_store();
   const Bucket bucket{store, *config.store.encryption_key};
-  const uint64_t cache_size = config.node.cache_size.value_or(cache_size_for_this_machine());
+  const uint64_t cache_size = config.node.cache_size.value_or(cache_size_for_this_machine(config.node));
   const uint64_t batch_bytes =
       std::clamp(cache_size / kBatchesInCache, kSmallestBatch, ShipOptions{}.batch_bytes);
   Scope starting;

@@ -1,8 +1,11 @@
 #include "node/admin/node_shape.h"
 
+#include <boost/range/irange.hpp>
+
 #include "base/util/error.h"
 #include "base/util/units.h"
 #include "node/admin/workload.h"
+#include "node/reduce/cache_memory.h"
 
 namespace varve {
 namespace {
@@ -21,7 +24,6 @@ constexpr uint64_t kMemory = 7'100'000'000;  // The highest peak of those.
 
 constexpr double kMeasuredCores = 8;
 constexpr double kDataForFlash = 15;
-constexpr double kMemoryOfDiskCache = 0.008;
 
 // Compression alone. No run has less flash than a fifteenth, so the plan falls towards this.
 constexpr double kReductionWithoutBases = 2;
@@ -41,11 +43,17 @@ Run run_with(double cached_share) {
           1 / std::lerp(1 / kFifteenth.reduction, 1 / kWarm.reduction, warmth)};
 }
 
-}  // namespace
-
-uint64_t memory_of_disk_cache(uint64_t size) {
-  return as_count(kMemoryOfDiskCache * static_cast<double>(size));
+uint64_t memory_with(uint64_t disk_cache) {
+  return kMemory - most_for_recent_data(0) + most_for_recent_data(disk_cache) + memory_of_marks(disk_cache);
 }
+
+uint64_t cache_within(uint64_t memory, uint64_t flash) {
+  const auto sizes = boost::irange<uint64_t>(0, std::min<uint64_t>(flash, INT64_MAX));
+  return *std::partition_point(sizes.begin(), sizes.end(),
+                               [&](uint64_t size) { return memory_with(size + 1) <= memory; });
+}
+
+}  // namespace
 
 NodeFigures figures_of(const NodeShape& shape, uint64_t data) {
   if (shape.cores == 0) throw Error(ErrorCode::kUsage, "--cores must be at least 1");
@@ -54,15 +62,14 @@ NodeFigures figures_of(const NodeShape& shape, uint64_t data) {
     throw Error(ErrorCode::kUsage, "--memory must be at least {}", format_size(kMemory));
   const auto held = static_cast<double>(data);
   double cache = shape.flash ? static_cast<double>(*shape.flash) : held / kDataForFlash;
-  if (shape.memory)
-    cache = std::min(cache, static_cast<double>(*shape.memory - kMemory) / kMemoryOfDiskCache);
+  if (shape.memory) cache = static_cast<double>(cache_within(*shape.memory, as_count(cache)));
   const Run run = data == 0 ? kFifteenth : run_with(cache / held);
   return {.rate = speed_of(shape.cores) * run.rate,
           .reduction = run.reduction,
           .copy_rate = speed_of(shape.cores) * kFirstCopy.rate,
           .data_reduction = std::min(run.reduction, kFirstCopy.reduction),
           .disk_cache = as_count(cache),
-          .memory = kMemory + memory_of_disk_cache(as_count(cache))};
+          .memory = memory_with(as_count(cache))};
 }
 
 }  // namespace varve

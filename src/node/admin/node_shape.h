@@ -21,8 +21,6 @@ struct NodeFigures {
   uint64_t memory = 0;      // What it then needs.
 };
 
-uint64_t memory_of_disk_cache(uint64_t size);
-
 // `data` is one node's share, or zero if that is not known. Throws kUsage for a node that is too small.
 NodeFigures figures_of(const NodeShape& shape, uint64_t data);
 

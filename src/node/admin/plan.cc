@@ -6,6 +6,7 @@
 #include "base/util/bytes.h"
 #include "base/util/error.h"
 #include "node/log/intake.h"
+#include "node/reduce/cache_memory.h"
 #include "node/ship/shipper.h"
 
 namespace varve {
@@ -114,7 +115,7 @@ Plan make_plan(const Workload& workload) {
   plan.first_copy_time = as_duration(workload.data / copy_rate);
   const double cache = kCachedTwice * static_cast<double>(workload.working_set) / survivors;
   plan.disk_cache = as_count(cache);
-  plan.disk_cache_memory = memory_of_disk_cache(plan.disk_cache);
+  plan.disk_cache_memory = memory_of_marks(plan.disk_cache);
   plan.store = plan_store(workload);
   plan.download_rate = plan.store.downloaded_bytes / to_seconds(kBillingPeriod);
   plan.downloads_fit = plan.download_rate <= workload.download_limit() &&

@@ -28,6 +28,9 @@ constexpr Duration kPatience = 2s;
 // While so many bytes of slices wait in memory, no more are cut. A full uplink keeps about 4 s of them there.
 constexpr size_t kMaxUnwritten = 512 * kMiB;
 
+// An unwanted kind is still cut in one pack of so many, which shows when its habits change.
+constexpr uint64_t kPacksForSample = 8;
+
 // One write of a database's log holds many pages, known and unknown.
 constexpr size_t kMissingUnit = 2 * kBytesPerMark;
 
@@ -81,6 +84,12 @@ SlicePacking DiskCache::packing() const {
   return is_short ? SlicePacking::kCompressed : SlicePacking::kPlain;
 }
 
+std::set<SliceKind> DiskCache::kinds_to_skip() const {
+  std::set<SliceKind> kinds = file_.is_ready() ? file_.zones().unwanted_kinds() : std::set<SliceKind>();
+  std::erase_if(kinds, [](SliceKind) { return runtime().random() % kPacksForSample == 0; });
+  return kinds;
+}
+
 Task<std::vector<uint64_t>> DiskCache::place(std::vector<Parcel> parcels) {
   for (const Parcel& parcel : parcels) kept_.add(parcel.stored.size());
   return file_.place(std::move(parcels));
@@ -125,8 +134,13 @@ std::vector<DiskCache::Clue> DiskCache::look_up(const Block& block) const {
   for (const Anchor& anchor : block.anchors) file_.prefetch(anchor.key);
   for (const Anchor& anchor : block.anchors) {
     if (const auto marked = file_.find_held_or_watched(anchor.key))
-      clues.push_back(
-          {marked->slice, anchor.key, &block.content[anchor.offset], {}, marked->is_held, block.is_unfolded});
+      clues.push_back({marked->slice,
+                       anchor.key,
+                       &block.content[anchor.offset],
+                       {},
+                       marked->is_held,
+                       block.is_unfolded,
+                       marked->is_first});
   }
   return clues;
 }
@@ -202,7 +216,7 @@ Task<std::map<uint64_t, Zones::Use>> DiskCache::count_uses(std::vector<std::vect
     std::unordered_set<uint64_t> keys;
     for (std::vector<Clue>& clues : by_share) {
       for (const Clue& clue : clues) {
-        if (clue.volume || !keys.insert(clue.key).second) continue;
+        if (!clue.is_first || !keys.insert(clue.key).second) continue;
         Zones::Use& use = uses[clue.slice.begin / kZoneSize];
         const uint32_t marks = clue.is_held ? 1 : SliceFile::kMarksForWatched;
         use.seen += marks;

@@ -51,6 +51,9 @@ class DiskCache {
   // For new slices.
   SlicePacking packing() const;
 
+  // For one pack: the kinds that are not worth cutting.
+  std::set<SliceKind> kinds_to_skip() const;
+
   // Waits briefly for what the last run left.
   Task<> warm_up();
 
@@ -97,6 +100,7 @@ class DiskCache {
     std::optional<uint64_t> volume;  // For a page.
     bool is_held = true;
     bool is_unfolded = false;
+    bool is_first = false;
   };
   using Take = std::function<void(size_t job, Span place, const Bytes& stored)>;
   using Visit = std::function<void(size_t share, const Block& block, std::vector<Clue> clues)>;

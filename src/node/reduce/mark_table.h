@@ -1,4 +1,4 @@
-// Finds the slice of the disk cache that was last given a mark. It answers wrongly about once in 4,000.
+// Finds the slice of the disk cache that was last given a mark. It answers wrongly about once in 2,000.
 #pragma once
 
 #include <algorithm>
@@ -13,8 +13,9 @@ class MarkTable {
   // Positions count in kSliceAlignment. They grow for ever, and these are their low bits.
   struct Entry {
     uint64_t position : 40;
-    uint64_t size : 8;    // In kSizeUnit, rounded up.
-    uint64_t check : 16;  // Zero if it is empty.
+    uint64_t size : 8;      // In kSizeUnit, rounded up.
+    uint64_t is_first : 1;  // Of its slice's anchors.
+    uint64_t check : 15;    // Zero if it is empty.
   };
   static constexpr uint64_t kPositions = uint64_t{1} << 40;
   static constexpr size_t kSizeUnit = 256;
@@ -50,7 +51,7 @@ class MarkTable {
     return nullptr;
   }
 
-  static uint16_t check(uint64_t key) { return std::max<uint16_t>(static_cast<uint16_t>(key >> 16), 1); }
+  static uint16_t check(uint64_t key) { return std::max<uint16_t>((key >> 16) & INT16_MAX, 1); }
 
  private:
   static constexpr size_t kRowSize = 16;

@@ -324,7 +324,9 @@ class Reducer::Pipeline {
   Task<> cut_slices(PackId pack, std::vector<BuiltFrame>& frames) {
     std::vector<std::vector<Parcel>> parcels(frames.size());
     const SlicePacking packing = disk_->packing();
-    co_await spread(frames.size(), [&](size_t i) { parcels[i] = frames[i].cutter->finish(packing); });
+    const std::set<SliceKind> skipped = disk_->kinds_to_skip();
+    co_await spread(frames.size(),
+                    [&](size_t i) { parcels[i] = frames[i].cutter->finish(packing, skipped); });
     std::vector<Parcel> all;
     for (std::vector<Parcel>& some : parcels) std::ranges::move(some, std::back_inserter(all));
     // A zone is kept or dropped whole, so it should have one kind.

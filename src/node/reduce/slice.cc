@@ -249,7 +249,8 @@ void SliceCutter::draft(const Part& part) {
   draft.length += content.size();
 }
 
-std::vector<Parcel> SliceCutter::finish(SlicePacking packing) {
+std::vector<Parcel> SliceCutter::finish(SlicePacking packing, const std::set<SliceKind>& skipped) {
+  std::erase_if(parts_, [&](const Part& part) { return skipped.contains(part.kind); });
   std::ranges::stable_sort(parts_, {}, &Part::kind);
   for (const Part& part : parts_) draft(part);
   for (SliceDraft& draft : drafts_)

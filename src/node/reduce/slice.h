@@ -73,7 +73,7 @@ class SliceCutter {
 
   // Does nearly all the work. The frame must be whole by now. It only reads the cache, so many may run side
   // by side.
-  std::vector<Parcel> finish(SlicePacking packing);
+  std::vector<Parcel> finish(SlicePacking packing, const std::set<SliceKind>& skipped = {});
 
  private:
   struct Part {

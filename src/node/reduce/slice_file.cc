@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bitset>
+
 #include "base/runtime/offload.h"
 #include "base/util/codec.h"
 #include "base/util/sealed.h"
+#include "node/reduce/cache_memory.h"
 
 namespace varve {
 namespace {
@@ -16,8 +19,8 @@ constexpr Duration kRestAfterFailure = 10s;
 constexpr size_t kFramesForSlot = 2;
 constexpr size_t kFewFrames = 4096;
 
-// A zone has up to two thirds as many marks, which leaves room for those that are only watched.
-constexpr size_t kBytesForEntry = kKiB;
+// In a full table, a slice's first mark lasts so many times as long as its others.
+constexpr uint64_t kLifeOfFirstMark = 16;
 
 constexpr size_t kFewestSlots = 2;
 constexpr size_t kPagesInRead = 64;
@@ -52,8 +55,23 @@ Task<Layout> load_layout(Disk& disk, uint64_t size) {
   co_return layout;
 }
 
-uint32_t count_anchors(std::span<const SliceMark> marks) {
-  return std::ranges::count(marks, false, &SliceMark::is_page);
+// Tells each slice's first anchor from its other marks. They are those of one parcel, or of one zone.
+class FirstMarks {
+ public:
+  bool is_first(const SliceMark& mark) {
+    auto has_first = has_first_[mark.offset / kSliceAlignment % has_first_.size()];
+    if (mark.is_page || has_first) return false;
+    has_first = true;
+    return true;
+  }
+
+ private:
+  std::bitset<std::max(kMaxParcelSize, kZoneSize) / kSliceAlignment> has_first_;
+};
+
+uint32_t count_slices(std::span<const SliceMark> marks) {
+  FirstMarks firsts;
+  return std::ranges::count_if(marks, [&](const SliceMark& mark) { return firsts.is_first(mark); });
 }
 
 // What one zone has of a parcel.
@@ -77,7 +95,8 @@ std::vector<ZonePart> parts_of(const Parcel& parcel, uint64_t position) {
 
 }  // namespace
 
-SliceFile::SliceFile(Disk& disk, uint64_t size) : disk_(disk), size_(size), marks_(size / kBytesForEntry) {
+SliceFile::SliceFile(Disk& disk, uint64_t size)
+    : disk_(disk), size_(size), marks_(memory_of_marks(size) / sizeof(MarkTable::Entry)) {
   tasks_.spawn(write_waiting());
 }
 
@@ -97,10 +116,10 @@ void SliceFile::take_place(const Parcel& parcel) {
     end_ += part.range.length;
     OpenZone& zone = open_zones_.try_emplace(part.zone, OpenZone{{part.zone}}).first->second;
     ++zone.unwritten_parts;
-    zone.anchors += count_anchors(part.marks);
+    zone.slices += count_slices(part.marks);
     zone.filled_by[parcel.kind] += part.range.length;
     if (zone.filled_by[parcel.kind] > zone.filled_by[zone.written.kind]) zone.written.kind = parcel.kind;
-    zones_->describe(part.zone, zone.written.kind, zone.anchors);
+    zones_->describe(part.zone, zone.written.kind, zone.slices);
     note_frames(parcel.frames, part.zone);
   }
 }
@@ -160,8 +179,9 @@ std::optional<SliceFile::Marked> SliceFile::slice_of(const MarkTable::Entry& ent
   if (age_of(entry) > end_ - extent().begin) return std::nullopt;
   const uint64_t begin = end_ - age_of(entry);
   const bool is_held = zones_->slot_of(begin / kZoneSize).has_value();
-  if (!is_held && entry.check % kMarksForWatched != 0) return std::nullopt;
-  return Marked{{begin, std::min(begin + entry.size * MarkTable::kSizeUnit, end_)}, is_held};
+  if (!is_held && (!entry.is_first || entry.check % kMarksForWatched != 0)) return std::nullopt;
+  return Marked{
+      {begin, std::min(begin + entry.size * MarkTable::kSizeUnit, end_)}, is_held, entry.is_first != 0};
 }
 
 std::optional<SliceFile::Marked> SliceFile::find_held_or_watched(uint64_t key) const {
@@ -231,7 +251,7 @@ Task<> SliceFile::open() {
   co_await for_each_saved([&](uint32_t slot, const ZoneNotes& notes) {
     end_ = std::max(end_, (notes.number + 1) * kZoneSize);
     zones_->restore(notes.number, slot);
-    zones_->describe(notes.number, notes.kind, count_anchors(notes.marks));
+    zones_->describe(notes.number, notes.kind, count_slices(notes.marks));
     note_frames(notes.frames, notes.number);
     std::map<uint64_t, Zones::Use> losses;
     put_marks(notes.marks, notes.number * kZoneSize, losses);
@@ -311,18 +331,19 @@ void SliceFile::note_frames(const std::set<FrameId>& frames, uint64_t zone) {
 void SliceFile::put_marks(std::span<const SliceMark> marks, uint64_t origin,
                           std::map<uint64_t, Zones::Use>& losses) {
   const auto staleness = [&](const MarkTable::Entry& entry) {
-    return slice_of(entry) ? age_of(entry) : UINT64_MAX;
+    return slice_of(entry) ? age_of(entry) * (entry.is_first ? 1 : kLifeOfFirstMark) : UINT64_MAX;
   };
+  FirstMarks firsts;
   for (const SliceMark& mark : marks) marks_.prefetch(mark.key);
   for (const SliceMark& mark : marks) {
     const uint64_t position = origin + mark.offset;
     MarkTable::Entry& entry = marks_.place_for(mark.key, staleness);
     if (const auto last = entry.check == MarkTable::check(mark.key) ? slice_of(entry) : std::nullopt) {
       if (last->slice.begin > position) continue;
-      if (!mark.is_page) losses[last->slice.begin / kZoneSize].lost += last->is_held ? 1 : kMarksForWatched;
+      if (last->is_first) losses[last->slice.begin / kZoneSize].lost += last->is_held ? 1 : kMarksForWatched;
     }
     entry = {position / kSliceAlignment % MarkTable::kPositions, MarkTable::size_in_units(mark.size),
-             MarkTable::check(mark.key)};
+             firsts.is_first(mark), MarkTable::check(mark.key)};
   }
 }
 

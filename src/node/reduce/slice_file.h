@@ -26,12 +26,14 @@ class SliceFile {
   struct Marked {
     Span slice;
     bool is_held = false;
+    bool is_first =
+        false;  // Only first marks count as a zone's use, since its others may have left the table.
   };
 
-  // One in so many marks is kept after its slice has left.
+  // One in so many first marks is kept after its slice has left.
   static constexpr uint32_t kMarksForWatched = 16;
 
-  // Its files grow to `size`. Its memory is 0.8% of that.
+  // Its files grow to `size`. See cache_memory.h for its memory.
   SliceFile(Disk& disk, uint64_t size);
 
   // False while it reads what the last run left, and while the disk is failing.
@@ -81,7 +83,7 @@ class SliceFile {
     ZoneNotes written;
     bool is_saved = true;
     size_t unwritten_parts = 0;
-    uint32_t anchors = 0;
+    uint32_t slices = 0;
     std::map<SliceKind, size_t> filled_by;
   };
 

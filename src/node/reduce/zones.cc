@@ -17,10 +17,13 @@ constexpr float kYoung = 0.25F;
 
 constexpr float kHarmlessMisses = 0.01F;
 
+constexpr float kFarLess = 0.5F;
+constexpr float kWeightOfSample = 1.F / 32;
+
 }  // namespace
 
-// The same rows in another order keep about two thirds of their marks.
-uint32_t Zones::Zone::quarters() const { return std::max<uint64_t>(4ULL * seen, 6ULL * lost) / marks; }
+// Of the same rows in another order, most first marks are marks again.
+uint32_t Zones::Zone::quarters() const { return std::max<uint64_t>(4ULL * seen, 5ULL * lost) / marks; }
 
 Zones::Zones(size_t slots) : known_(slots * kTurnoversKnown), occupants_(slots, kNone), random_(slots) {}
 
@@ -89,7 +92,17 @@ uint32_t Zones::least_worthy_slot() {
     slot = random_() % slots();
     worth = worth_of(entry(occupants_[slot]));
   }
-  return std::ranges::min(candidates).second;
+  std::ranges::sort(candidates);
+  low_worth_ += (candidates[kCandidates / 4].first - low_worth_) * kWeightOfSample;
+  return candidates.front().second;
+}
+
+std::set<SliceKind> Zones::unwanted_kinds() const {
+  std::set<SliceKind> kinds;
+  for (const auto& [kind, reuse] : reuse_) {
+    if (reuse.worth({}) + (kBenefitOfDoubt / kYoung) < kFarLess * low_worth_) kinds.insert(kind);
+  }
+  return kinds;
 }
 
 void Zones::watch() {

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "node/reduce/reuse.h"
@@ -20,7 +21,7 @@ class Zones {
  public:
   static constexpr uint64_t kTurnoversKnown = 8;  // No zone stays longer.
 
-  // In a zone's marks.
+  // In a zone's first marks, of which each slice has one.
   struct Use {
     uint32_t seen = 0;    // In new writes.
     uint32_t needed = 0;  // Of those, the ones that memory would not have had.
@@ -54,6 +55,9 @@ class Zones {
   // Whether more room would save bytes. A cache that is filling up assumes so, until it knows better.
   bool is_short() const;
 
+  // Those whose new zones are worth far less than most that are held, and so would leave at once.
+  std::set<SliceKind> unwanted_kinds() const;
+
  private:
   static constexpr uint64_t kNone = UINT64_MAX;
 
@@ -83,6 +87,7 @@ class Zones {
   uint64_t next_ = 0;
   size_t watched_ = 0;
   std::map<SliceKind, Reuse> reuse_;
+  float low_worth_ = 0;  // A quarter of the zones that are held have less.
   float gained_ = 0;
   float missed_ = 0;
   std::minstd_rand random_;

@@ -59,7 +59,9 @@ TEST(Plan, MoreFlashReducesFurtherUntilItHoldsAllOfTheData) {
 
 TEST(Plan, FlashCountsOnlyAsFarAsMemoryCanIndexIt) {
   const NodeFigures small = figures_of({.flash = kTB}, 15 * kTB);
-  EXPECT_NEAR(figures_of({.memory = small.memory, .flash = 8 * kTB}, 15 * kTB).reduction, small.reduction,
+  EXPECT_LE(small.memory, 8e9);
+  const NodeFigures large = figures_of({.flash = 2 * kTB}, 15 * kTB);
+  EXPECT_NEAR(figures_of({.memory = large.memory, .flash = 8 * kTB}, 15 * kTB).reduction, large.reduction,
               0.01);
   EXPECT_THROW(figures_of({.memory = 100'000'000}, 0), Error);
 }
@@ -204,7 +206,7 @@ TEST(Plan, TheDiskCachesHoldTheWorkingSetTwiceWithANodeDown) {
   workload.working_set = 11'000'000'000'000;
   const Plan plan = make_plan(workload);
   EXPECT_EQ(plan.disk_cache, 2'000'000'000'000U);
-  EXPECT_NEAR(plan.disk_cache_memory, 16e9, 1);
+  EXPECT_NEAR(plan.disk_cache_memory, 2e12 / 512, 1);
   workload.working_set = workload.data + 1;
   EXPECT_THROW(make_plan(workload), Error);
 }

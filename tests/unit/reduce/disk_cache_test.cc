@@ -1,4 +1,5 @@
 #include "base/util/defer.h"
+#include "encoders.h"
 #include "estate.h"
 #include "node/reduce/admission.h"
 
@@ -294,6 +295,48 @@ TEST_F(DiskCacheTest, APageIsFoundWhileItsPackWaitsForTheUplink) {
     const Shipped second = co_await visit(20);
     EXPECT_LT(second.uploaded, table_.size() / 50);
     EXPECT_TRUE(second.leans_on.contains(first.packs[0].id));
+  });
+}
+
+TEST_F(DiskCacheTest, ScatteredRowsAreFoundThoughMostHaveNoMark) {
+  run([&]() -> Task<> {
+    constexpr size_t kRow = 1024;
+    start();
+    for (uint8_t& byte : table_) byte = 'A' + (byte % 32);
+    const std::vector log{write_at(0, table_)};
+    co_await ship(*node_, log);
+    co_await flush_memory();
+    Content rows;
+    for (size_t i = 0; i < 120; ++i)
+      encoders::append(rows, ByteView(table_).subspan(i * 397 * kRow % table_.size(), kRow));
+    const std::vector snapshot{write_at(kGiB, encoders::deflated(encoders::kGzip, 6)(rows))};
+    const Shipped shipped = co_await ship(*node_, snapshot);
+    co_await expect_exact_from_what_it_names(shipped);
+    EXPECT_LT(shipped.uploaded, snapshot[0].content.size() / 8);
+  });
+}
+
+// These pages compress so well that they have twice as many marks as the table holds.
+TEST_F(DiskCacheTest, AFullTableKeepsAMarkOfEachOldSlice) {
+  run([&]() -> Task<> {
+    const auto sparse_pages = [&](uint64_t offset) {
+      std::vector<HostWrite> writes;
+      for (size_t i = 0; i < kPages; ++i) {
+        Content page = noise(1400, world_.random());
+        page.resize(kPage);
+        for (size_t part = 1; part < 4; ++part)
+          std::swap_ranges(&page[part * 350], &page[(part + 1) * 350], &page[part * kPage / 4]);
+        writes.push_back(write_at(offset + (i * kPage), page));
+      }
+      return writes;
+    };
+    start(16 * kMiB);
+    for (int i = 0; i < 2; ++i) co_await flush_memory();
+    std::vector<HostWrite> old = sparse_pages(0);
+    co_await ship(*node_, old);
+    for (uint64_t i = 1; i < 64; ++i) co_await ship(*node_, sparse_pages(i * kMiB));
+    for (HostWrite& write : old) write.offset += kGiB;
+    EXPECT_LT((co_await ship(*node_, old)).uploaded, kPages * 1400 / 4);
   });
 }
 

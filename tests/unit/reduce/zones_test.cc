@@ -62,6 +62,15 @@ TEST_F(ZonesTest, AChangeOfHabitsIsLearned) {
   EXPECT_GT(run({0, 2 * kSlots, 0}, 5)[1], 0.9);
 }
 
+TEST_F(ZonesTest, AKindIsUnwantedOnlyWhileOthersNeedTheRoomAndItNeverComesBack) {
+  run({kSlots / 4, 0}, 10);
+  EXPECT_TRUE(zones_.unwanted_kinds().empty());
+  run({2 * kSlots, 0}, 30);
+  EXPECT_EQ(zones_.unwanted_kinds(), std::set<SliceKind>{1});
+  run({2 * kSlots, kSlots}, 10);
+  EXPECT_TRUE(zones_.unwanted_kinds().empty());
+}
+
 TEST_F(ZonesTest, ACacheThatMissesNothingIsNotShort) {
   EXPECT_FALSE(zones_.is_short());
   run({kSlots / 4}, 1);
