@@ -50,6 +50,8 @@ if(VARVE_SANITIZE MATCHES address)
        ../src/base/util/codec.cc
        ../src/node/reduce/zone_notes.cc
        ../src/base/util/units.cc
+       ../src/history/fill_plan.cc
+       ../src/host/splitter/pending_map.cc
        ../src/node/journal/*.cc
        ../src/host/nbd/negotiation.cc
        ../src/host/nbd/transmission.cc

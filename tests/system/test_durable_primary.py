@@ -15,7 +15,7 @@ import nbd
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import MiB, run, wait_until
+from lab.harness.programs import MiB, run
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
 SIZE, PAGE = 8 * MiB, 4096
