@@ -71,8 +71,9 @@ void create_missing_files(const Claims& claims, const std::map<std::string, std:
     const auto names_it = [&](const auto& claim) { return is_in(claim.first, volume); };
     const std::filesystem::path whole = std::filesystem::absolute(path).lexically_normal();
     // A device that is missing must not become a file in memory.
-    if (std::error_code ignored; std::ranges::none_of(claims, names_it) || exists(whole, ignored) ||
-                                 whole.string().starts_with("/dev/"))
+    const bool is_device = whole.string().starts_with("/dev/") && !whole.string().starts_with("/dev/shm/");
+    if (std::error_code ignored;
+        std::ranges::none_of(claims, names_it) || exists(whole, ignored) || is_device)
       continue;
     Descriptor(whole, O_RDWR | O_CREAT | O_EXCL).sync();
     Descriptor(whole.parent_path(), O_RDONLY | O_DIRECTORY).sync();
