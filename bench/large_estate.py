@@ -70,7 +70,8 @@ def age_the_record(lab: Lab) -> None:
         body = json.dumps({"key": key} | fields).encode()
         return json.load(urlopen(f"https://{members[0]}/v3/kv/{method}", body, context=context))
 
-    sums = wait_until(lambda: call("range", today).get("kvs"), "today's record")[0]["value"]
+    wait_until(lambda: "kvs" in call("range", today), "the record of today")
+    sums = call("range", today)["kvs"][0]["value"]
     for age in range(1, DAYS_KEPT):
         call("put", today - age, value=sums)
 
