@@ -107,12 +107,22 @@ def test_a_fill_takes_no_disk_with_data_and_no_start_takes_half_a_fill(lab):
     plain = [word for word in host.command if word not in ("--from", "g@b", "--fill")]
     assert "half filled" in refusal(lab, host, *plain, "--supersede", "2200-01-01T00:00:00Z")
     assert "--from" in refusal(lab, host, *plain, "--fill")
+    lab.primary("g/v").write_bytes(bytes(70 * MiB) + b"far in" + bytes(2 * MiB))
+    assert "only an empty disk" in refusal(lab, host)
     os.truncate(lab.primary("g/v"), 0)
     assert "has no bookmark" in refusal(lab, host, *plain, "--from", "g@none", "--fill")
 
-    lab.protect("g/v", holds=advice.split("--from ")[1].split()[0], fill=True)
+    host = lab.protect("g/v", holds=advice.split("--from ")[1].split()[0], fill=True, state=state)
     lab.wait("g", "filled")
     assert lab.primary("g/v").read_bytes() == content
+    host.stop()
+    assert "leave `--from` and `--fill` out" in refusal(lab, host, *plain, "--from", "g@latest", "--fill")
+
+    lab.primary("g/added").write_bytes(added := os.urandom(MiB))
+    host.command.append(f"g/added={lab.primary('g/added')}")
+    host.start()
+    lab.wait("g", "protected")
+    assert (lab.restore("g@latest") / "added.img").read_bytes() == added
 
 
 def test_a_read_waits_out_the_store_and_a_write_does_not(lab):

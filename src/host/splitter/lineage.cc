@@ -19,6 +19,23 @@ bool is_behind(const Note& note, const VolumeView& view) {
   return lacks_noted_write(note, view) || (objection && objection->outdates_note);
 }
 
+// Whether another volume of its group has been served on that claim from this state directory.
+Task<bool> has_a_sibling_used(Replica& replica, uint64_t claim) {
+  Disk& state = replica.host.state;
+  const std::vector<std::string> files = co_await state.list();
+  for (const std::string& file : files) {
+    const bool is_note = file.ends_with(".note") || file.ends_with(".note.spare");
+    if (!is_note || !file.starts_with(replica.name.group + "@")) continue;
+    try {
+      const Note note = open_note((co_await state.load(file)).value_or(Bytes()));
+      if (note.claim == claim && !note.origin.is_new) co_return true;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;  // It is being saved, and its other copy is whole.
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 std::optional<std::string> Lineage::named_point() const {
@@ -68,7 +85,10 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   // A `--from` that was left on the command line spoke of the disk that an earlier process took.
   const bool has_claim =
       named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));
-  const bool fills = has_claim && replica_.host.fills;
+  bool fills = has_claim && replica_.host.fills;
+  // Nor did it speak of a volume that has been added to the command line since.
+  if (fills && view.id == VolumeId{} && replica_.primary.size() > 0)
+    fills = !co_await has_a_sibling_used(replica_, claim_sum());
   if (fills) co_await begin_fill(replica_, view, named_point().value(), patience);
   const bool is_claimed =
       fills || (has_claim && has_points(view) && co_await check_named_point(view, patience));

@@ -7,13 +7,13 @@
 namespace varve::splitter {
 namespace {
 
-// So many zeros in a row pass for an empty disk. A device does not tell its holes.
+// A device does not tell its holes, so only this much of it is read. All of a file's data is.
 constexpr uint64_t kZerosRead = 64 * kMiB;
 
 Task<std::optional<uint64_t>> find_data(Primary& disk, std::vector<Range> ranges) {
   uint64_t read = 0;
   for (Range rest : ranges) {
-    for (rest = rest.within({0, disk.size()}); !rest.empty() && read < kZerosRead;) {
+    for (rest = rest.within({0, disk.size()}); !rest.empty() && (disk.can_shrink() || read < kZerosRead);) {
       const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
       const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
       if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
@@ -25,9 +25,16 @@ Task<std::optional<uint64_t>> find_data(Primary& disk, std::vector<Range> ranges
 }
 
 // No option overrides this, since a service that is started again would carry it.
-Task<> require_empty(Primary& disk, std::vector<Range> ranges) {
-  const std::optional<uint64_t> offset = co_await find_data(disk, std::move(ranges));
+Task<> require_empty(Replica& replica, const VolumeView& view, std::vector<Range> ranges) {
+  const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw(), std::move(ranges));
   if (!offset) co_return;
+  const uint64_t lineage = replica.ledger.note().lineage;
+  if (lineage != 0 && lineage == view.state.lineage && !replica.origin.has_lost_map()) {
+    throw Error(
+        ErrorCode::kUsage,
+        "--fill takes only an empty disk, and this is the volume's present one\nNothing was changed. To "
+        "go on with it, leave `--from` and `--fill` out. To take it back to a point, use `varve rollback`");
+  }
   throw Error(
       ErrorCode::kUsage,
       "--fill takes only an empty disk, and this one has data near offset {}\nNothing was changed. If "
@@ -93,7 +100,12 @@ Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, D
   }
   const auto older = replica.host.older_fills.find(replica.name.text());
   const bool is_older = older != replica.host.older_fills.end();
-  if (!is_older) co_await require_empty(disk, std::vector(1, Range{0, disk.size()}));
+  if (!is_older) {
+    std::vector<Range> samples = sampled_pages(disk.size());
+    samples.push_back({disk.size() - std::min(disk.size(), kMiB), kMiB});  // Some labels lie at the end.
+    co_await require_empty(replica, view, std::move(samples));
+    co_await require_empty(replica, view, std::vector(1, Range{0, disk.size()}));
+  }
   // Its ranges are out of date once the volume has been written under this release.
   if (is_older && (older->second.group != view.group.id ||
                    replica.host.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
@@ -118,7 +130,7 @@ Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, D
     if (!is_older && is_own_history(origin, view) && disk.size() > 0) {
       const ChangedRanges changed =
           co_await list_changes(replica, view, origin.position, {0, disk.size()}, patience);
-      co_await require_empty(disk, changed.ranges);
+      co_await require_empty(replica, view, changed.ranges);
     }
     if (disk.size() == origin.size || (disk.size() > origin.size && !disk.can_shrink())) co_return;
     if (is_older || !disk.can_shrink())
