@@ -41,6 +41,9 @@ So an intent has the write's range, and each list has the last acknowledged writ
 
 Following erases the trace of a loss, so those ranges' checksums are kept first, as an overwrite's are. The recheck then still turns a lost write into a gap.
 
+At first every such range was followed. A model tester let a large trim wait for nodes that were down, and killed the host. The start then sent all 418 MB that had never been trimmed, and with small journals and no store it served nothing.
+So a start follows at most 16 MiB, the smallest ranges first. A lost change beyond that is left to the recheck, as all were before, and can still leave a hole.
+
 Ranges can be reserved, though numbers cannot. After eight sequential writes a list has the next 4 MiB too, so a database's log needs one sync for about 500 pages.
 
 A state directory that fails holds up no write, and one that hangs does so for a second. To stop an application for the sake of so rare a fault would be the worse bargain.

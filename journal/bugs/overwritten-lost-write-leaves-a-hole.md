@@ -85,3 +85,4 @@ The host now syncs each write's range beside the log's round trip, and a start f
 
 What is left needs every journal's disk to drop synced writes, and the state directory to do the same, or to have failed or hung, in one power cut. Journals, etcd, store and state directory are then those of an honest power cut a moment earlier.
 Only the primary differs, at an unknown place, so only [a whole read before serving](#the-design-that-lost-compare-before-serving) could tell. `KnownIssue.OverwrittenLostWriteLeavesAHole` shows that case.
+Lost changes beyond the 16 MiB that a start follows are left too, if no later intent shows that they were acknowledged. A design could close that, so it is no limit.

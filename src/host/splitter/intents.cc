@@ -1,5 +1,6 @@
 #include "host/splitter/intents.h"
 
+#include "base/util/range_set.h"
 #include "host/splitter/slot.h"
 
 namespace varve::splitter {
@@ -16,6 +17,9 @@ constexpr uint64_t kRoom = 4 * kSlotSize;
 constexpr uint64_t kLeastRun = 8;
 constexpr uint64_t kReserved = 4 * kMiB;
 constexpr WriteId kAnyWrite{UINT64_MAX};
+
+// A start waits while it sends these, and a trim that never reached the primary may cover all of it.
+constexpr uint64_t kMostFollowed = 16 * kMiB;
 
 }  // namespace
 
@@ -37,8 +41,13 @@ Task<WriteId> Intents::open(Disk& disk, std::string name, Session session) {
 std::vector<Range> Intents::left_beyond(WriteId last) {
   shortest_log_ = std::min(shortest_log_, last);  // An earlier attempt may have lengthened it.
   std::vector<Range> ranges;
+  RangeSet taken;
+  uint64_t bytes = 0;
+  std::ranges::stable_sort(left_, {}, [](const Unacknowledged::Write& write) { return write.range.length; });
   for (const auto& [id, range] : left_) {
-    if (id > shortest_log_) ranges.push_back(range);
+    if (id <= shortest_log_ || bytes + range.length > kMostFollowed) continue;
+    for (const Range& part : taken.gaps_in(range)) bytes += ranges.emplace_back(part).length;
+    taken.add(range);
   }
   return ranges;
 }
