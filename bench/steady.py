@@ -126,7 +126,9 @@ def main() -> int:
     args = parser.parse_args()
     rate, score = args.rate * MB, Scorecard()
     link = round(2 * rate)
-    with scratch_lab(args.scratch, ELSEWHERE, store_bandwidth=link, uplink=link) as lab, ExitStack() as stack:
+    with scratch_lab(
+        args.scratch, ELSEWHERE, store_bandwidth=link, uplink=link, set="store.prices=free"
+    ) as lab, ExitStack() as stack:
         if args.site:
             stack.enter_context(switch_to_site(lab, args.site))
             lab.set_store(bandwidth=link)

@@ -71,8 +71,8 @@ def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
 
 
 def test_gc_frees_what_died_while_a_routine_collection_was_hollowing_the_pack(make_lab):
-    """The store lists late, so each hollowing takes half a minute."""
-    lab = make_lab(**FAST_STORE)
+    """The store lists late and has no copies, so each hollowing takes half a minute."""
+    lab = make_lab(**FAST_STORE, store_part_copies="false", set="store.prices=free")
     lab.create_group("g", keep_all="2s", keep="none")
     host = lab.protect("g/v", size=4 * MiB)
     overwrite(lab, host, "g", "12MiB")

@@ -20,6 +20,9 @@ class Gateway(http.server.ThreadingHTTPServer):
         self.port, self.changes = port, []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
+    def handle_error(self, *_):
+        """Connections break when the stores stop."""
+
 
 def send(port, *request):
     link = http.client.HTTPConnection("127.0.0.1", port)
