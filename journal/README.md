@@ -6,14 +6,14 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | On | Entries |
 | --- | --- |
-| Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md) |
-| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
-| etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md) |
+| Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md) |
+| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
+| etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md) |
 | The bucket | [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
-| Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md) |
+| Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
-| Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md) |
-| Speed | [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [coroutines](coroutines.md) |
+| Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md) |
+| Speed | [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [simulator](simulator.md), [ci](ci.md), [the-judge](the-judge.md), [judges](judges.md), [loosened-tests](loosened-tests.md), [leads](leads.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
@@ -27,16 +27,16 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [Lost data](#lost-data) | 0 | 1 | 2 | 93 |
 | [Wrong answers](#wrong-answers) | 0 | 4 | 6 | 94 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
-| [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
-| [The rest](#the-rest) | 0 | 2 | 2 | 57 |
+| [Hangs and outages](#hangs-and-outages) | 3 | 6 | 1 | 67 |
+| [The rest](#the-rest) | 0 | 1 | 2 | 58 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
+| [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
-| [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [absent-base-loses-its-bases](bugs/absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bugs/added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bugs/address-of-dead-node-reused.md) | Fixed |
@@ -280,9 +280,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | --- | --- |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [stall-drops-live-clients-that-said-goodbye](bugs/stall-drops-live-clients-that-said-goodbye.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [tcp-clients-that-give-up-a-write-fill-the-splitter](bugs/tcp-clients-that-give-up-a-write-fill-the-splitter.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [half-closed-client-is-dropped-unanswered](bugs/half-closed-client-is-dropped-unanswered.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bugs/large-writes-deadlock-two-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
@@ -344,10 +342,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [small-read-of-a-stuck-disk-stops-the-host](bugs/small-read-of-a-stuck-disk-stops-the-host.md) | Fixed |
 | [small-zstd-files-take-gigabytes](bugs/small-zstd-files-take-gigabytes.md) | Fixed |
 | [splitter-takes-orders-from-a-deposed-leader](bugs/splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
+| [stall-drops-live-clients-that-said-goodbye](bugs/stall-drops-live-clients-that-said-goodbye.md) | Fixed |
 | [start-over-in-a-rollback-never-serves-again](bugs/start-over-in-a-rollback-never-serves-again.md) | Fixed |
 | [store-outage-fails-a-running-fills-reads](bugs/store-outage-fails-a-running-fills-reads.md) | Fixed |
 | [store-refuses-and-the-volume-is-left-out](bugs/store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bugs/stuck-log-reader-stops-every-volume.md) | Fixed |
+| [tcp-clients-that-give-up-a-write-fill-the-splitter](bugs/tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Fixed |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bugs/thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
 | [timed-out-thaw-kills-the-database-that-it-started](bugs/timed-out-thaw-kills-the-database-that-it-started.md) | Fixed |
 | [trim-fails-when-descriptors-are-short](bugs/trim-fails-when-descriptors-are-short.md) | Fixed |
@@ -360,7 +360,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [fill-whose-sums-found-no-room-refuses-its-target](bugs/fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [one-wrong-clock-hides-an-overdue-drill](bugs/one-wrong-clock-hides-an-overdue-drill.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mended-store-and-a-failover-refuse-right-times](bugs/mended-store-and-a-failover-refuse-right-times.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [no-memory-is-called-damage](bugs/no-memory-is-called-damage.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -377,6 +376,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [etcd-member-exits-at-a-quick-second-start](bugs/etcd-member-exits-at-a-quick-second-start.md) | Fixed |
 | [files-stop-at-128-volumes](bugs/files-stop-at-128-volumes.md) | Fixed |
 | [fill-refuses-its-copy-after-a-trim](bugs/fill-refuses-its-copy-after-a-trim.md) | Fixed |
+| [fill-whose-sums-found-no-room-refuses-its-target](bugs/fill-whose-sums-found-no-room-refuses-its-target.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bugs/full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bugs/gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [gc-skips-a-pack-in-hand](bugs/gc-skips-a-pack-in-hand.md) | Fixed |

@@ -282,7 +282,7 @@ None lets wrong bytes pass as exact.
 | `scripts/races` runs the lanes on real threads | Stricter |
 | Two tests of `Damage` use up all of a pack's versions, and not only its first | That still puts it beyond healing, and no assertion changed. `RebuildVersions` replaces the known issue |
 
-Nobody else has read this one: `test_a_hidden_base_keeps_its_lock...` now empties the journals of shipped writes first. It needs a pack that no node can store again, and a hollowed pack is now healed too. Its assertions are the same.
+`test_a_hidden_base_keeps_its_lock...` now empties the journals of shipped writes first. It needs a pack that no node can store again, and a hollowed pack is now healed too. Its assertions are the same.
 
 ## After the last known losses were narrowed
 
@@ -302,4 +302,41 @@ A model that had written none of them read the changes to existing tests and jud
 | Two tests of `StoreClock` ask for exact, where they asked for served | Stricter |
 | The case of `recopy-hides-an-outside-write` is a system test that must pass | It accepts a warning or a refusal, and requires neither on the moment before. A unit test has what is left |
 
-Nobody else has read this one: `KnownIssue.GapIsLostWithEveryCopyBeforeEtcdHasNotedIt` is now `GoneBack.AGapThatEtcdHadNotNotedIsKeptByAnyOtherNode`, with the same faults and assertion. Its sibling for etcd's note now wipes the third node too.
+`KnownIssue.GapIsLostWithEveryCopyBeforeEtcdHasNotedIt` is now `GoneBack.AGapThatEtcdHadNotNotedIsKeptByAnyOtherNode`, with the same faults and assertion. Its sibling for etcd's note now wipes the third node too.
+
+## After the standby, the bypass, fills and upkeep
+
+A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `b63204ac`. It ran none of them.
+
+| Weaker, and may hide a fault | Verdict | The mend |
+| --- | --- | --- |
+| The simulator's excuses for a bypass | Wider than their reason, since none ends. After one bypass, any later point of that group may be taken back, or lost in an adoption, and any later start may open a gap. They also reach back to the last saved write, so an idle group may lose a bookmark from before the outage. A model tester found such a loss | End them when the bypass's gap has closed, and begin them just before the order |
+| It accepts an exact moment that is as old as the bypass | It must be one moment of all volumes, and end up in a gap. But it lacks acknowledged writes, which is [an open row](../docs/known-issues.md#wrong-answers) | Take it out with that row |
+| `test_fill.py` lost the tests of recognising a fill's target | Their mechanism is gone, but their situation is not. A model tester then had a fill go on over a wiped disk, and serve zeros. The fill after a step of the clocks, and the one through a gap, have no successor either | Port those three situations |
+
+| Weaker, with no fault in sight | Verdict |
+| --- | --- |
+| `test_stored_formats.py` finishes an old fill through the cluster | It compares every byte, which is stricter. But a copy of the target with a wrong byte used to be refused by its sums. Now any copy needs an operator's word, and nothing checks that |
+| `EffortDial.SortsOnlyText...` has cores that are 85% full, not 60%, and allows 14 frames, not none | Input and limit both moved. That follows the new rule, which gives nothing up while the uplink is full, as its renamed neighbour does. It bears only on CPU time |
+| The unit tests' `Site`, four tests of `plan` and `test_gc_frees_what_died...` have free prices; two of `plan` drop the tiers | That keeps their situations and assertions. But few tests of collection run with the default prices |
+| `Overlays.ChangesLandInOrder` delays no write | The hook that could delay one is gone |
+| The new test of `restore --onto` got a seed after one run in 41 failed | A workload was fixed after a failure whose [cause is not confirmed](standby.md#tests). It bears only on bytes downloaded |
+| The new failback test allows 1,088 KiB, not 400 | Raised after it failed. The reason holds: [nothing finer is stored](restoring-what-differs.md#what-went-wrong) |
+| The fixtures need not hold `GROUP@VOLUME.pending` | Only until the next one is captured |
+
+| A documented step changed | Verdict |
+| --- | --- |
+| `serve --fill` is gone from three system tests, with `page_sums_test.cc`, the overlay's log and one known-issue case | Kills in a fill, a disk that is in use and a stale disk afterwards are all tried with `protect --fill` |
+| The estate of `plan` now fits its link | A narrower link, and a smaller budget, must each still fail |
+| Two tests of `plan` expect a smaller table of marks | The same sums, and 1 TB of flash must now fit in 8 GB |
+
+| As strict, or stricter | Verdict |
+| --- | --- |
+| `test_a_hidden_base_keeps_its_lock...` empties the journals first | Otherwise a node heals the pack, and the lock goes untested. The assertions are the same |
+| `GoneBack.AGapThatEtcdHadNotNoted...` and `...ADamagedVouchCostsNone...` | Each keeps its known issue's fault, adds others, and must pass |
+| `Log.APauseOfAHostAndEveryCopy...` | The same assertion, and three faults for one. It has seven nodes, so the known issue's five are no longer tried |
+| `Doubt.AGapThatOnlyTheLeaderKnowsOf...` parks a commit first | Its premise was a race, and is still asserted |
+| Two tests of dead clients have twelve clients, and large writes; `test_collection_runs_by_itself...` is back to 60 s | Stricter. The last relies on the part copies that the lab's store has gained |
+| `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. No simulated store gives a false checksum |
+| The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse. A standby's disks are judged as a restore |
+| `collector-bench` turns thinning's last look off | Its store never ends such a read. So its figures leave that cost out |
