@@ -54,10 +54,18 @@ clone's batches borrow freely and wait for it. That was the third run, so it was
 **The check of a database is not cheap.** We blamed the overwritten ranges, and the two changes above took a third off. Only then did we run it with no writes at all: 119 MB, from a bucket of 185 MB.
 So most of it is the comparison itself, which reads the data of a partly overwritten piece whose pack has no block sums.
 
+## What a model tester found
+
+| It found | Now |
+| --- | --- |
+| A file with 64 MiB of written zeros before its data passed for empty, and was overwritten | All of a file's data is read |
+| A half-filled disk that was emptied in place kept its map, and was served with zeros. So was a filled one, whose `--from` counted as used | Both are refused. We had treated them as any other outside change, with a gap and a pin |
+| `wait --checked` passed after a failed check | It exits with 4 |
+
 ## What is left
 
 - A map whose last entry has rotted looks like one that a power cut tore. If the note is older than that entry too, the fill overwrites one acknowledged write. History has it, and the comparison after the crash opens a gap and pins the moment before.
-- A copy of a half-filled disk is not known as one, so `--supersede` takes it.
+- With an empty state directory, nothing knows a copy of a half-filled disk, nor the disk itself once its volume has been retired.
 - After a site's power cut, a recheck reads what each write replaces. During a fill such a write then waits for the store.
 - A clone has no point until its first copy ends.
 - A fill needs a cluster. After losing a site, `adopt` comes first.

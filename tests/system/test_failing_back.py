@@ -203,7 +203,7 @@ def test_a_fill_protects_its_writes_and_its_options_admit_no_later_stale_disk(la
     assert host.stop() == 0
     assert "only an empty disk" in refusal_of(lab, *options, f"g/v={old}")
     assert "looks stale" in refusal_of(lab, *options, f"g/v={old}", state=state)
-    assert "looks stale" in refusal_of(lab, *options, f"g/v={target}", state=state)
+    assert "looks empty" in refusal_of(lab, *options, f"g/v={target}", state=state)
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")

@@ -125,6 +125,34 @@ def test_a_fill_takes_no_disk_with_data_and_no_start_takes_half_a_fill(lab):
     assert (lab.restore("g@latest") / "added.img").read_bytes() == added
 
 
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_a_disk_that_was_emptied_or_copied_is_never_served(lab, end):
+    content, disk = lose_a_volume(lab), lab.primary("g/v")
+    consent = ("--supersede", "2200-01-01T00:00:00Z")
+
+    def end_and_empty(host):
+        getattr(host, end)()
+        for size in (0, SIZE):
+            os.truncate(disk, size)
+
+    lab.set_store(bandwidth=SLOW)
+    host = lab.protect("g/v", holds="g@b", fill=True, state=(state := lab.fresh_path("host")))
+    write(host.client("g/v"), content, 9 * MiB, b"mine")
+    end_and_empty(host)
+    lab.set_store(bandwidth=FAST)
+    for more in ((), (), consent):
+        assert "half filled" in refusal(lab, host, *host.command, *more)
+    shutil.copy(disk.rename(disk.with_name("moved")), disk)
+    assert "half filled" in refusal(lab, host, *host.command, *consent)
+
+    host = lab.protect("g/v", holds="g@latest", fill=True, state=state)
+    lab.wait("g", "filled")
+    end_and_empty(host)
+    for _ in range(2):
+        assert "looks empty" in refusal(lab, host)
+    assert image(lab, "g@latest") == content
+
+
 def test_a_read_waits_out_the_store_and_a_write_does_not(lab):
     content = lose_a_volume(lab)
     lab.set_store(bandwidth=SLOW)
@@ -167,7 +195,8 @@ def test_a_large_disk_is_checked_while_it_is_served(lab, is_wrong):
     uploaded = lab.status()["store"]["uploaded_bytes"]
     host = lab.protect("g/v", holds="g@b", wait=False)
     write(host.client("g/v"), content, len(content) - 5, b"first")
-    for state in ("checked", "shipped"):
+    lab.varve("wait", "g", "--checked", "--timeout=180s", expect=4 if is_wrong else 0)
+    for state in ("protected", "shipped"):
         lab.wait("g", state)
     assert ("all since its start is a gap" in host.log.read_text()) == is_wrong
     assert ("varve rollback" in lab.varve("group", "show", "g").stdout) == is_wrong

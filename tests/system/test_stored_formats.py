@@ -159,7 +159,9 @@ class OldEstate:
         protect = (VARVE, "protect", f"--listen=unix:{address}")
         process = {"cwd": folder, "env": lab.env_with(lab.host_config)}
         if not (folder / "state/plan").exists():  # It is a splitter's, whose map does not speak of a copy.
-            assert "stale" in run(*protect, "--state=state", "filled/v=v.img", expect=2, **process).stderr
+            assert (
+                "half filled" in run(*protect, "--state=state", "filled/v=v.img", expect=2, **process).stderr
+            )
             return
         protect += ("--state=new", "--supersede=2200-01-01T00:00:00Z", "g/v=/proc/self/cwd/v.img")
         said = run(*protect, "--finish-fill=state", expect=2, **process).stderr

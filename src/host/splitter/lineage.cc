@@ -36,6 +36,18 @@ Task<bool> has_a_sibling_used(Replica& replica, uint64_t claim) {
   co_return false;
 }
 
+// With `--fill` on the command line, whoever has emptied the volume's disk expects it to be filled again.
+Task<> refuse_an_emptied_disk(Replica& replica) {
+  const bool was_changed = replica.was_changed_while_away || replica.ledger.note().outside_change;
+  if (!replica.host.fills || !was_changed || replica.origin.is_filling()) co_return;
+  for (const Range& page : sampled_pages(replica.primary.size())) {
+    if (!is_all_zero(co_await replica.primary.read(page.offset, page.length))) co_return;
+  }
+  throw Error(ErrorCode::kUsage,
+              "this disk looks empty, and this state directory has used that `--from` before\nNothing was "
+              "changed. To fill it, name the point in another way, such as by a new bookmark");
+}
+
 }  // namespace
 
 std::optional<std::string> Lineage::named_point() const {
@@ -52,8 +64,11 @@ uint64_t Lineage::claim_sum() const {
 }
 
 // Devices change places in a reboot, so one without a name is known only while it is found as it was left.
+// The same holds for a half-filled disk, since its map speaks only of the bytes that it had.
 bool Lineage::may_be_a_twin() const {
-  return !is_vetted_ && note_.primary == kNamelessDevice && replica_.was_changed_while_away;
+  const bool is_half_filled = replica_.origin.is_filling() && !note_.origin.is_new;
+  return !is_vetted_ && (note_.primary == kNamelessDevice || is_half_filled) &&
+         replica_.was_changed_while_away;
 }
 
 bool Lineage::is_in_question() const {
@@ -93,6 +108,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   const bool is_claimed =
       fills || (has_claim && has_points(view) && co_await check_named_point(view, patience));
   if (!is_claimed) refuse_half_a_fill(replica_, view, is_present);
+  if (!is_claimed && !is_vetted_ && named_point()) co_await refuse_an_emptied_disk(replica_);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
     throw Error(
@@ -166,6 +182,7 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
 }
 
 Task<> Lineage::confirm() {
+  if (!is_vetted_ && named_point()) co_await refuse_an_emptied_disk(replica_);
   if (!may_be_a_twin()) co_return;
   note_.lineage = 0;
   co_await replica_.ledger.save();

@@ -78,6 +78,9 @@ Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& con
   const uint64_t first = may_be_unfilled ? UINT64_MAX : replica.host.checked_first;
   if (auto difference = co_await content.compare(view, point, first)) co_return difference;
   if (point.size <= first) {
+    if (const UnpinOriginRequest earlier{replica.ledger.note().origin.point};
+        !earlier.origin.bookmark.empty())
+      co_await deliver(replica.host.cluster.call_any(earlier, patience), Promise<Done>());
     Origin origin{replica.name.group, view.group.id, view.id, point.position, point.size};
     co_await disk.begin(OriginStage::kEnded, std::move(origin), {});
     co_return std::nullopt;
@@ -157,6 +160,13 @@ Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, D
 
 void refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present) {
   const OriginDisk& disk = replica.origin;
+  if (!is_present && !disk.is_filling() && replica.ledger.note().origin.stage == OriginStage::kFilling) {
+    throw Error(
+        ErrorCode::kUsage,
+        "the volume's disk was half filled, and this is another, or a copy that lacks as much\nNothing "
+        "was changed. Give `--from`, with `--fill` for an empty disk. If this one is whole and holds no "
+        "point, use an empty state directory");
+  }
   if (is_present ? !disk.has_lost_map() : !disk.is_filling() && view.state.unfilled_disk != disk.disk_id())
     return;
   throw Error(

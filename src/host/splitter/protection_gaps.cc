@@ -43,7 +43,7 @@ void Protection::lapse() {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
-  has_found_difference_ = has_found_difference_ || note_.outside_change;
+  has_found_difference_ = has_found_difference_ || (note_.outside_change && !note_.origin.is_new);
   const OriginDisk& origin = replica_.origin;
   details.is_unchecked = origin.is_checking();
   details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
