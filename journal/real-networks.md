@@ -22,3 +22,7 @@ The kit keeps the command, since drills at the site need it. Keys in the environ
 
 No etcd 3.7 could be installed: the newest that conda-forge offered was 3.4.16. [Its flag](etcd-barrier.md#etcd-37) is still tested only against a script that stands in for it.
 Nor were AWS's own token service, a kernel without IPv6, or a tunnel through a proxy to an HTTPS store.
+
+## A command for keys that hangs
+
+Past their expiry, every request waited for the command, for 30 s each time, though the store still took the keys. Now only a process that has never had keys waits. The store's refusal of old ones already made it ask again.

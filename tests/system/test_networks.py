@@ -121,6 +121,14 @@ def test_keys_that_the_store_refuses_are_asked_for_again(shared_lab, kit, tmp_pa
     assert (tmp_path / "runs").read_text() == "\n\n"
 
 
+def test_a_command_that_hangs_holds_nothing_up_while_the_store_takes_the_last_keys(shared_lab, kit, tmp_path):
+    (tmp_path / "keys").write_text(keys_of(kit, Expiration="SOON"))
+    first = "sed s/SOON/$(date -u -d +0.1sec +%FT%T.%NZ)/ keys"
+    command = f"cd {tmp_path}; if mkdir ran; then {first}; else sleep 25 2>&-; touch waited; fi"
+    restore_with(shared_lab, with_process(kit, command))
+    assert not (tmp_path / "waited").exists()
+
+
 @pytest.mark.parametrize(
     "fields, ending, why",
     [

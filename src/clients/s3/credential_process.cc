@@ -65,7 +65,7 @@ StoreKeys parse_process_keys(std::string_view text) {
 
 Task<StoreKeys> CredentialProcess::keys() {
   if (now() >= due_at_) begin_run();
-  if (now() >= valid_until_) co_await until_idle();
+  if (!keys_) co_await until_idle();
   if (!keys_) throw Error(ErrorCode::kDenied, "{}", failure_);
   co_return *keys_;
 }
@@ -91,12 +91,11 @@ Task<> CredentialProcess::run() {
     const Bytes output = co_await output_of(command_);
     const StoreKeys& keys = keys_.emplace(parse_process_keys(output.text()));
     failure_.clear();
-    due_at_ = valid_until_ = Instant::max();
+    due_at_ = Instant::max();
     if (keys.expires) {
       const Timestamp time = runtime().wall_time();
       const Duration life = *keys.expires > time ? *keys.expires - time : kAssumedLife;
       due_at_ = now() + life / 2;
-      valid_until_ = now() + life;
     }
   } catch (const Error& error) {
     const std::string text = fmt::format("store.credential_process gave no keys: {}", error.what());

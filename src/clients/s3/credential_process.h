@@ -22,7 +22,8 @@ class CredentialProcess {
  public:
   explicit CredentialProcess(std::string command) : command_(std::move(command)) {}
 
-  // Waits for the command only if it has no keys that are still valid. Throws kDenied if it never gave any.
+  // Waits for the command only if it has no keys: the store is the judge of old ones. Throws kDenied if it
+  // never gave any.
   Task<StoreKeys> keys();
 
   // For keys that the store has refused. Returns whether keys() now has others.
@@ -41,7 +42,6 @@ class CredentialProcess {
   std::string failure_;
   Instant rests_until_ = Instant::min();
   Instant due_at_ = Instant::min();
-  Instant valid_until_ = Instant::min();
   bool is_running_ = false;
   Signal ended_;
   Scope running_;  // One run serves all callers, and outlasts any of them.
