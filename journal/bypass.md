@@ -15,7 +15,7 @@ opposite: a dead host costs no moment. And a cluster cannot tell a dead host fro
 | Always allow it, and open the gap afterwards | Serves torn groups while the host is away. It is the planted bug `bypass-a-group-across-hosts` |
 | Every splitter vouches, as in a `gap` group | A dead host costs all later moments |
 | Allow it where all volumes have one host's name | Two splitters can share a config, as all of the lab's do. And the host's knowledge can be stale: another may join while it is cut off |
-| Know a splitter by its process | After a crash, a volume that is left out would count as another splitter's, and hold the group's moments |
+| Know a splitter by its process | After a crash, a volume that is left out would count as another splitter's, and hold the group's moments. [Built after all](#what-a-tester-found) |
 | A new policy, `--allow-bypass`, for groups across hosts | It would be `--on-overload gap` with an endless `--max-stall`. That option takes 24 h already, so the manual names it instead |
 | All hosts of a group bypass together, with a code that the operator carries from one to the next | It keeps both promises for groups across hosts, with no consent beforehand. Not built: it needs a durable promise on each host, and a way to take that back |
 | **The log records the right to bypass, and honours it for free only while one splitter has every volume** | Built. [The rules](../docs/design/bypass.md) |
@@ -48,3 +48,20 @@ By reading, `Protection::join` had an old hole: a `gap` volume that went alone d
 `models/bypass.pml` has 889,879 states with two bypasses, and finds its five planted bugs. The simulator draws bypasses in about a fifth of its seeds, but not together with meddling or wild clocks.
 It found one bug: if the host had been given up meanwhile, the gap began at a later failover, and the moments in between stayed points.
 `tests/system/test_bypass.py` runs the real programs with nodes and etcd killed, and with the host's packets dropped.
+
+## What a tester found
+
+A model tester found five faults within the hour.
+
+| Fault | The rule now |
+| --- | --- |
+| A clone with a copy of the state directory added a volume. The log counted one splitter, and served a torn group | A splitter is its process. A session's first vouch holds the others even if it looks routine |
+| A damaged `bypass` file, or a return under another name, left the bypassed moments as points | Another splitter's attachment no longer ends a volume's right to bypass: only a vouch or a clean stop does. A note that shows writes made alone counts as the report, and has its time |
+| A host that started in a bypass, and restarted, took its gap back to its crash, over a pinned bookmark | The note has the time of that start. Only the host's wall clock backs it, so the moments before it stay with a warning |
+| With full journals the report came at once, so a restart forgot the bypass and hung | The file keeps it until a volume is about to log again |
+| A hold began just inside a newcomer's first copy, where `latest` is refused on purpose, and for good | `latest` steps back over a first copy that has ended, if that end is held |
+
+For the first we also weighed a hash of the volumes' names, and the machine's boot id. A clone with the same list, which takes over only one of them, passes the former, and a second process on the machine the latter.
+The price of the process is the one that had ruled it out. If a splitter crashes, and returns without one of its volumes, later moments wait for that volume, or for an operator. The log cannot tell that from a clone beside a bypassed original.
+
+A state directory that goes back to before its group gained another host still allows a bypass at a start. Without the cluster, that start looks just like one after a power cut.

@@ -135,10 +135,12 @@ Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Time
 }
 
 // The last point at or before `time`, or `time` itself if there is none. An added volume's first copy holds
-// nothing back, since the others' writes are saved meanwhile: a moment of it is given, to be refused.
+// nothing back, since the others' writes are saved meanwhile: a moment of it is given, to be refused. But
+// if the copy has ended, and something else holds its end back, waiting for it is no way on.
 Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Timestamp time,
                                  GroupState state) {
-  state.judge_only({});
+  const Outage* copy = find_outage(state.first_copies, std::min(time, state.settled_until()));
+  if (copy == nullptr || !copy->to || *copy->to <= state.settled_until()) state.judge_only({});
   if (const auto recent = point_at_or_before(time, state, {catalogue.timeline.all_since})) co_return *recent;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   co_return point_at_or_before(time, state, kept).value_or(time);

@@ -3,12 +3,13 @@
 import json
 import os
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from lab.harness.estate import Lab
-from lab.harness.programs import VARVE, run, wait_until
+from lab.harness.programs import VARVE, MiB, run, wait_until
 
 HOSTS_GID = 4242
 
@@ -127,3 +128,41 @@ def cut_off(folder):
 def test_a_cluster_that_is_cut_off_serves_a_whole_group_and_then_records_the_gap(folder):
     script = f"from tests.system.test_bypass import *; cut_off(Path({str(folder)!r}))"
     run("unshare", "--net", sys.executable, "-c", script, cwd=Path(__file__).parents[2], timeout=500)
+
+
+def test_latest_steps_back_over_a_newcomer_beside_a_crashed_splitter(lab):
+    lab.create_group("g")
+    host = lab.protect("g/a")
+    host.client("g/a").pwrite(b"saved", 0)
+    host.kill()
+    lab.protect("g/b", wait=False)
+    wait_until(lambda: lab.group("g")["gaps"], "the newcomer's first copy to end")
+    assert_mirrored(lab, "g", "a")
+
+
+def test_a_bypass_of_full_journals_outlasts_a_restart(make_lab):
+    lab = make_lab(journal_size="64MiB")
+    lab.create_group("g", copies=3)
+    host = lab.protect("g/a")
+    lab.wait("g", "shipped")
+    lab.set_store(errors=1)
+
+    def takes_more_than_a_journal():
+        client = host.client("g/a")
+        for _ in range(80):
+            cookie, deadline = client.aio_pwrite(os.urandom(MiB), 0), time.monotonic() + 8
+            while not client.aio_command_completed(cookie):
+                if time.monotonic() > deadline:
+                    return False
+                client.poll(200)
+        return True
+
+    assert not takes_more_than_a_journal()
+    assert outcomes(lab, host) == {"g": "bypassed"}
+    assert takes_more_than_a_journal()
+    host.kill()
+    host.start()
+    assert takes_more_than_a_journal()
+    lab.set_store(errors=0)
+    lab.wait("g", "protected")
+    assert_mirrored(lab, "g", "a")

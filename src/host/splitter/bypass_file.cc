@@ -16,7 +16,7 @@ constexpr Duration kPatience = 5s;
 
 Task<> BypassFile::open() {
   const auto turn = co_await turn_.acquire();
-  if (stored_.state_id != 0) co_return;
+  if (is_open_) co_return;
   const std::optional<Bytes> sealed = co_await disk_.load(kFile);
   try {
     if (sealed) stored_ = decode<StoredBypasses>(kKind.open(*sealed));
@@ -25,9 +25,8 @@ Task<> BypassFile::open() {
     spdlog::warn("ignoring the damaged state file {}", kFile);
   }
   auditing_.spawn(keep_auditing());
-  if (stored_.state_id != 0) co_return;
-  stored_.state_id = runtime().random() | 1;
-  co_await deliver(save(stored_), Promise<>());  // A full disk must not stop a start.
+  is_open_ = true;
+  if (!sealed) co_await deliver(save(stored_), Promise<>());  // A full disk must not stop a start.
 }
 
 Task<> BypassFile::save(const StoredBypasses& content) {

@@ -1,4 +1,4 @@
-// The state directory's id, and the bypasses that the cluster has yet to hear of.
+// The bypasses that are not over, or that the audit log has yet to hear of.
 #pragma once
 
 #include "base/io/disk.h"
@@ -13,7 +13,7 @@ struct UnreportedBypass {
 };
 
 struct StoredBypasses {
-  uint64_t state_id = 0;                               // As in Attach.
+  uint64_t state_id = 0;                               // Not used.
   std::map<std::string, UnreportedBypass> unreported;  // By group.
   std::vector<BypassAct> unaudited;
 };
@@ -22,12 +22,13 @@ class BypassFile {
  public:
   BypassFile(Disk& disk, ClusterClient& cluster) : disk_(disk), cluster_(cluster) {}
 
-  // Await it before any other call. With a missing or damaged file, the logs take this for another splitter.
+  // Await it before any other call.
   Task<> open();
 
-  uint64_t state_id() const { return stored_.state_id; }
+  // Names this process to the logs. Whatever is stored, a copy of the state directory would have too.
+  uint64_t process_id() const { return process_id_; }
 
-  // Until one of the group's volumes has told the log of it, none may log a write.
+  // Until one of the group's volumes has told the log of it and found room there, none may log a write.
   std::optional<UnreportedBypass> unreported(const std::string& group) const;
   Task<> note_reported(std::string group, uint64_t id);
 
@@ -41,6 +42,8 @@ class BypassFile {
 
   Disk& disk_;
   ClusterClient& cluster_;
+  uint64_t process_id_ = runtime().random() | 1;
+  bool is_open_ = false;
   StoredBypasses stored_;
   Semaphore turn_{1};
   Signal recorded_;

@@ -129,6 +129,8 @@ struct Note {
 
   OriginNote origin;
 
+  std::optional<CleanCheck> went_alone;  // When it was bypassed, or started alone, until it logs again.
+
   // Returns whether that changes anything.
   bool forbid_going_alone() {
     const bool could_bypass = std::exchange(may_bypass, false);

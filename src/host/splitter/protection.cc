@@ -135,6 +135,8 @@ Task<bool> Protection::try_again_after(Error error) {
 Task<> Protection::start_alone() {
   spdlog::warn("{}: starting alone, inside a gap", replica_.name.text());
   if (!std::exchange(note_.started_alone, true)) alone_since_ = {now(), runtime().wall_time(), note_.clean};
+  if (const Timestamp time = runtime().wall_time(); !note_.went_alone)
+    note_.went_alone = CleanCheck{time, note_.clean.log_time_of(time, Duration::max())};
   co_await replica_.ledger.get_ahead();
   co_await replica_.ledger.save();
   replica_.path.go_alone();
@@ -191,19 +193,20 @@ Task<> Protection::join() {
   const std::optional<UnreportedBypass> bypass = unreported_bypass();
   bool lapsed = admit_differences(view);
   co_await vouch();
-  if (bypass) co_await replica_.host.bypasses.note_reported(replica_.name.group, bypass->id);
   if (path.is_alone() && !lapsed) lapsed = admit_differences(view);
-  if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
+  if ((path.is_alone() || starts_in_bypass()) && log_->progress().journal_pressure > kTooFullToReturn) {
     while (log_->progress().journal_pressure > kCrowded) {
       co_await sleep_for(kVouchEvery);
       co_await vouch();
     }
   }
+  if (bypass) co_await replica_.host.bypasses.note_reported(replica_.name.group, bypass->id);
   if (path.is_alone()) {
     co_await path.settle();  // A resize may have stalled.
     if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
   }
   if (unreported_bypass()) throw Error(ErrorCode::kUnavailable, "the cluster was bypassed meanwhile");
+  note_.went_alone.reset();
   path.log_to(*log_);
   note_acknowledged();
   stage_ = is_serving() ? Stage::kServing : Stage::kStarting;

@@ -118,7 +118,7 @@ class Protection {
   void report_check();
   Task<> send_check(Acknowledged acknowledged);
   Task<> save_and_serve();
-  void lapse();
+  void lapse(std::optional<Timestamp> heard_before_bypass = {});
   void leave();
   void fail(const Error& reason);
   void note_acknowledged();

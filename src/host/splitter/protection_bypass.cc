@@ -31,6 +31,7 @@ Task<> Protection::until_log_answers() {
 
 void Protection::go_alone() {
   if (!takes_writes()) return;
+  if (!note_.went_alone) note_.went_alone = replica_.clean_now();
   replica_.path.go_alone();
   changed_.notify();
 }
@@ -52,6 +53,7 @@ Task<> Protection::interrupt_start_for_bypass(Instant began) {
 }
 
 bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
+  if (note_.may_bypass && unreported_bypass()) return true;  // Its siblings may not have attached yet.
   return progress.on_overload == OverloadPolicy::kSlow && progress.bypass_needs > 0 &&
          progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
 }

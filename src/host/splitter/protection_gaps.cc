@@ -24,7 +24,10 @@ bool Protection::admit_differences(VolumeView& view) {
   const bool differs = has_to_copy() || replica_.path.is_alone() || unreported_bypass() ||
                        view.state.size != size || note_.origin.is_new;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
-  if (differs) lapse();
+  // Its note shows a bypass too, in case that file is lost.
+  const bool shows_bypass =
+      note_.went_alone && view.state.may_bypass && view.state.phase == VolumePhase::kProtected;
+  if (differs) lapse(shows_bypass ? std::optional(view.state.clean_at) : std::nullopt);
   if (view.state.size != size) {
     log_->append(make_resize(size));
     replica_.ledger.mark_dirty(Range::between(std::exchange(view.state.size, size), size));
@@ -39,7 +42,7 @@ void Protection::open_gap() {
   history_ = History::kAwaitsCopy;
 }
 
-void Protection::lapse() {
+void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
@@ -55,11 +58,21 @@ void Protection::lapse() {
   details.forestalls_comparison =
       (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared && !details.fails_check;
   if (note_.started_alone) {
-    // If it was an earlier process that started alone, nothing tells when.
-    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
+    // If an earlier process started alone, only the host's wall clock tells when. In a bypass the moments
+    // before that have been served, so they stay, with a warning.
+    const bool goes_by_note = !alone_since_ && heard_before_bypass;
+    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_)
+                            : goes_by_note
+                                ? replica_.log_time_at({now(), note_.went_alone->on_host, *note_.went_alone})
+                                : Timestamp{};
     details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
     details.outside_change->after = std::min(details.outside_change->after, since);
+    if (goes_by_note && !details.outside_change->unseen_since)
+      details.outside_change->unseen_since = heard_before_bypass;
   }
+  if (heard_before_bypass)
+    details.bypassed_at = note_.started_alone ? std::min(*heard_before_bypass, note_.went_alone->in_log)
+                                              : note_.went_alone->in_log;
   if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   Record record = make_record(RecordKind::kLapse, encode(details));
   record.offset = opener_.lost_by().time_since_epoch().count();
@@ -86,6 +99,9 @@ Task<> Protection::keep_copying() {
       });
       co_await copy();
       co_await wait_for_calm();
+      // One that attached before its siblings asks for this only now, and should have it once it is
+      // protected.
+      while (can_ask_to_bypass(log_->progress()) && !promised_.may_bypass_after) co_await glance();
       if (has_to_copy()) continue;
       co_await race(naming.join(), until_log_fails());
       note_.found_loss = note_.started_alone = false;

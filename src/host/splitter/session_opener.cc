@@ -83,7 +83,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
                               .lineage = note_.lineage,
                               .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
                               .last_seen = note_.clean.in_log,
-                              .state_id = replica_.host.bypasses.state_id()};
+                              .state_id = replica_.host.bypasses.process_id()};
   replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
   if (goes_back) note_.acknowledged = std::max(recounted, std::min(counted, view.state.noted));

@@ -13,8 +13,7 @@ void hold(VolumeState& volume, Timestamp after) {
 }  // namespace
 
 void note_splitter(VolumeState& volume, const Attach& details) {
-  const uint64_t splitter = details.state_id == 0 ? 0 : checksum(as_view(details.host), details.state_id) | 1;
-  if (std::exchange(volume.splitter, splitter) != splitter) volume.may_bypass = false;
+  volume.splitter = details.state_id == 0 ? 0 : checksum(as_view(details.host), details.state_id) | 1;
 }
 
 void count_splitters(GroupState& state) {
@@ -38,7 +37,9 @@ void hold_bypassers_beside(GroupState& state, const VolumeState& writer) {
 void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timestamp bypassed_at) {
   for (auto& [id, volume] : state.volumes) {
     if (volume.splitter != reporter.splitter) continue;
-    const Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
+    Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
+    // A move to another host counts as hearing it, so only its last write is known to come before.
+    if (!volume.former_host.empty()) earliest = std::min(earliest, volume.written_at);
     hold(volume, std::min(std::max(bypassed_at, earliest), state.time - 1ns));
   }
   if (state.one_splitter_since) state.one_splitter_since = state.time;

@@ -246,8 +246,13 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   } else {
     volume.vouched_until = until ? std::optional(record.time) : std::nullopt;
   }
-  if (!routine) hold_bypassers_beside(state, volume);
-  return !routine;
+  // A session's first vouch may look routine, though it is another splitter's.
+  const bool has_unheld = !state.one_splitter_since && !none_of_volumes(state, [&](const VolumeState& other) {
+    return other.may_bypass && !other.vouched_until && other.splitter != volume.splitter;
+  });
+  if (routine && !has_unheld) return false;
+  hold_bypassers_beside(state, volume);
+  return true;
 }
 
 void retire(GroupState& state, const Record& record) {

@@ -116,6 +116,36 @@ TEST(Bypass, AHostThatJoinsMeanwhileMakesNoTornPoint) {
   });
 }
 
+TEST(Bypass, ACopyOfTheStateDirectoryIsAnotherSplitter) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    TestHost clone(estate);
+    clone.volume_name = "w";
+    co_await first.protect();
+    clone.state.put_back(first.state.take_copy());
+    co_await clone.protect();
+    first.cut_off();
+    EXPECT_EQ(co_await bypass(first), Outcome::kRefused);
+    const GroupState state = co_await estate.state();
+    EXPECT_FALSE(state.one_splitter_since);
+  });
+}
+
+TEST(Bypass, IsAGapEvenIfItsFileIsDamaged) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await cut_off_and_bypass(host);
+    const Timestamp inside = co_await Estate::moment();
+    co_await host.stop();
+    host.state.flip_bit("bypass", 30);
+    estate.network.heal();
+    co_await host.start();
+    co_await host.expect_mirrored();
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+  });
+}
+
 TEST(Bypass, AVolumeThatReturnsWithoutItsSiblingMakesNoTornPoint) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -149,8 +179,9 @@ TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
     co_await host.protect();
     co_await host.scribble(3);
     const Bytes content = host.primary->content();
-    const Timestamp before = co_await Estate::moment();
     host.power_cut();
+    co_await sleep_for(2s);
+    const Timestamp before = co_await Estate::moment();
     host.cut_off();
     const Promise<> started;
     Scope starting;
@@ -171,8 +202,7 @@ TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
     co_await sleep_for(20s);
     co_await host.expect_mirrored();
     EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
-    const Timestamp last = (co_await estate.state()).before_outages(before);
-    EXPECT_TRUE(co_await estate.restore(last) == content);
+    EXPECT_TRUE(co_await estate.restore(before) == content);
   });
 }
 
