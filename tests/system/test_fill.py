@@ -229,3 +229,46 @@ def test_a_device_is_filled_over_its_old_bytes_and_a_full_one_gives_no_wrong_rea
         host.start()
         lab.wait("g", "filled")
         assert (pool / "thin").read_bytes() == content == image(lab, "g@latest")
+
+
+def test_a_fill_is_finished_though_a_gap_is_found_over_its_moment(lab):
+    lab.create_group("g")
+    lab.create_group("copy")
+    lab.primary("g/v").write_bytes(content := bytearray(os.urandom(SIZE)))
+    source = lab.protect("g/v")
+    source.stop()
+    with lab.primary("g/v").open("r+b") as primary:
+        primary.write(b"fsck")
+    lab.bookmark("g", "b")
+    lab.wait("g", "shipped")
+    lab.set_store(bandwidth=SLOW)
+    host = lab.protect("copy/v", holds="g@b", fill=True, wait=False)
+    write(host.client("copy/v"), content, 9 * MiB, b"mine")
+    host.kill()
+    assert is_filling(lab, "copy")
+    lab.set_store(bandwidth=FAST)
+    source.start()
+    for state in ("protected", "shipped"):
+        lab.wait("g", state)
+    lab.varve("restore", "g@b", "--to", lab.fresh_path("refused"), expect=4)
+    lab.kill(*lab.names("node"))  # So that none still has the moment open.
+    lab.start_together(*lab.names("node"))
+    host.start()
+    lab.wait("copy", "filled")
+    assert lab.primary("copy/v").read_bytes() == content == image(lab, "copy@latest")
+
+
+def test_a_fill_goes_on_after_the_clocks_have_stepped_back_over_its_moment(lab):
+    step_to = lab.restart_nodes_with_one_clock(600)
+    content = lose_a_volume(lab)
+    lab.set_store(bandwidth=SLOW)
+    host = lab.protect("g/v", holds="g@latest", fill=True)
+    write(host.client("g/v"), content, 9 * MiB, b"mine")
+    host.kill()
+    assert is_filling(lab)
+    lab.set_store(bandwidth=FAST)
+    step_to(0)
+    lab.restart_nodes_with_one_clock()
+    host.start()
+    lab.wait("g", "filled")
+    assert lab.primary("g/v").read_bytes() == content == image(lab, "g@latest")
