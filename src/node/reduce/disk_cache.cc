@@ -26,7 +26,9 @@ constexpr size_t kMostBetweenRows = 96 * kKiB;
 constexpr Duration kPatience = 2s;
 
 // While so many bytes of slices wait in memory, no more are cut. A full uplink keeps about 4 s of them there.
-constexpr size_t kMaxUnwritten = 512 * kMiB;
+// Compressed ones all fit in the larger bound. Plain ones would not, and more of them only slowed the burst.
+constexpr size_t kMaxUnwritten = 256 * kMiB;
+constexpr size_t kMaxUnwrittenIfShort = 512 * kMiB;
 
 // An unwanted kind is still cut in one pack of so many, which shows when its habits change.
 constexpr uint64_t kPacksForSample = 8;
@@ -74,13 +76,14 @@ void for_each_page_without(const auto& clues, const Block& block, const auto& vi
 
 Task<bool> DiskCache::takes_built_within(Duration patience) {
   if (file_.is_behind() && patience > Duration{}) co_await race(file_.catch_up(), sleep_for(patience));
-  co_return takes_more() && file_.unwritten_bytes() < kMaxUnwritten;
+  co_return takes_more() &&
+      file_.unwritten_bytes() < (file_.zones().is_short() ? kMaxUnwrittenIfShort : kMaxUnwritten);
 }
 
-// Compression pays only while more room would save bytes.
-SlicePacking DiskCache::packing() const {
-  const bool is_short =
-      file_.is_ready() && (file_.zones().is_short() || file_.unwritten_bytes() > kMaxUnwritten * 3 / 4);
+// Compression pays only while more room would save bytes: on the disk, or in the memory where slices wait.
+SlicePacking DiskCache::packing(bool has_cpu_to_spare) const {
+  const bool is_crowded = file_.unwritten_bytes() > kMaxUnwritten / 2;
+  const bool is_short = (file_.is_ready() && file_.zones().is_short()) || (is_crowded && has_cpu_to_spare);
   return is_short ? SlicePacking::kCompressed : SlicePacking::kPlain;
 }
 

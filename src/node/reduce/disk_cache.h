@@ -49,7 +49,7 @@ class DiskCache {
   uint64_t room() const { return file_.is_ready() ? file_.zones().free_slots() * kZoneSize : 0; }
 
   // For new slices.
-  SlicePacking packing() const;
+  SlicePacking packing(bool has_cpu_to_spare = false) const;
 
   // For one pack: the kinds that are not worth cutting.
   std::set<SliceKind> kinds_to_skip() const;

@@ -85,6 +85,7 @@ EffortDial::EffortDial(std::optional<int> fixed, size_t cores)
 void EffortDial::follow(const Load& load) {
   const bool queues = load.batches > kQueueing;
   is_pressed_ = queues && !load.uplink_is_full && (load.is_behind || load.cores_full > kCoresToSpare);
+  has_cpu_to_spare_ = load.uplink_is_full && load.cores_full <= kShortOfCores;
   if (is_fixed_) return;
   if (is_pressed_) {
     spend_less(load);

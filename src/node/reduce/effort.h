@@ -35,6 +35,9 @@ class EffortDial {
   // Whether the reducer is the limit, so that any time which a batch loses is lost to shipping.
   bool is_pressed() const { return is_pressed_; }
 
+  // Whether the uplink is the limit, and cores are idle meanwhile.
+  bool has_cpu_to_spare() const { return has_cpu_to_spare_; }
+
   // Nothing for no limit.
   std::optional<double> cores_for_unfolding() const;
 
@@ -52,6 +55,7 @@ class EffortDial {
   double unfolding_cores_;
   double sorting_cores_ = 0;
   bool is_pressed_ = false;
+  bool has_cpu_to_spare_ = false;
   bool has_sorted_ = false;  // Since the last load.
   TokenBucket sortable_bytes_;
 };

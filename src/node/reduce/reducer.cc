@@ -323,7 +323,7 @@ class Reducer::Pipeline {
 
   Task<> cut_slices(PackId pack, std::vector<BuiltFrame>& frames) {
     std::vector<std::vector<Parcel>> parcels(frames.size());
-    const SlicePacking packing = disk_->packing();
+    const SlicePacking packing = disk_->packing(dial_.has_cpu_to_spare());
     const std::set<SliceKind> skipped = disk_->kinds_to_skip();
     co_await spread(frames.size(),
                     [&](size_t i) { parcels[i] = frames[i].cutter->finish(packing, skipped); });

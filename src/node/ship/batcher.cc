@@ -86,6 +86,13 @@ bool Batcher::is_behind() const {
          });
 }
 
+// Batches that wait for cores count as under way too. That says nothing of the link.
+bool Batcher::fills_uplink() const {
+  const Uploader& uploader = shared_.uploader;
+  const bool is_mostly_packs = uploader.under_way(0) >= uploader.under_way(reducing_bytes_) / 2;
+  return uploader.is_full() || (is_mostly_packs && !uploader.has_room(reducing_bytes_));
+}
+
 UplinkNeed Batcher::need() const {
   uint64_t begun = reading_bytes_ + reducing_bytes_;
   for (const auto& window : shared_.taken) begun += window->write_bytes;

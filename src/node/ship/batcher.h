@@ -19,9 +19,7 @@ class Batcher {
   bool is_behind() const;
 
   // Whether a new batch would have to wait for the uplink.
-  bool fills_uplink() const {
-    return shared_.uploader.is_full() || !shared_.uploader.has_room(reducing_bytes_);
-  }
+  bool fills_uplink() const;
 
   // For a node that queues for the uplink.
   UplinkNeed need() const;
