@@ -83,7 +83,7 @@ Slices of twice the size gain only 3% on text. The reducer as a whole pays up to
 
 ## The splitter's old block
 
-Not built. An earlier model had the splitter read the block that a write replaces. On a large PostgreSQL and on MariaDB it gave 8.6 and 6.1 with no cache, against 6.9 and 6.2 for the ring and 9.1 and 6.7
+The reducer's half was [built later](ratio-at-speed.md#the-splitters-old-block), and gave 3% at best. An earlier model had the splitter read the block that a write replaces. On a large PostgreSQL and on MariaDB it gave 8.6 and 6.1 with no cache, against 6.9 and 6.2 for the ring and 9.1 and 6.7
 for a compressed ring. With the ring it gave 9.5 and 10.3. It costs a read of the primary for each write, and in that form 1.25 bytes of LAN and journal for each byte, against 0.5.
 
 LevelDB, Redis and logs write new files onto unrelated bytes, so it gains them nothing, and they make most of the mix's uploads. It is the better base only where large databases decide the total.
@@ -91,7 +91,7 @@ LevelDB, Redis and logs write new files onto unrelated bytes, so it gains them n
 ## Costs, and what is left
 
 - **The target of 6.5 is missed at zstd 3.** It is 93% of the roofline there. About a third of what comes back has left.
-- The table of marks takes 0.8% of the flash in memory, where it took 0.4%. For 1 TB that is 8 GB.
+- The table of marks takes 0.8% of the flash in memory, where it took 0.4%. For 1 TB that is 8 GB. It was [cut later](ratio-at-speed.md#memory-for-1-tb-of-flash).
 - What was learned is lost at a restart, and the cache then drops the oldest zones until it has learned again. A zone's page of notes has room for about 440 marks, and the rest are lost at a restart.
 - A cache of an earlier version starts empty.
 - A cache that is under half full does not compress, so a warm benchmark shows none of that cost.

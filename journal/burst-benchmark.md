@@ -8,6 +8,7 @@ and a node of 8 cores shipped 77 MB/s where the burst brings 273. `bench.burst` 
 | Caches that hold all the data | The disk cache is a fifteenth of the bytes that the volumes hold at the end. `node.cache_size` and `node.index_memory` are as small. The upload cache is off, since at this scale it would hold every pack and hide the downloads |
 | The rate at which journals fill | It counts what has reached the store. One run took 165 MB/s from the hosts, and shipped 103 |
 | Three nodes sharing the work, or a node that began with all of the machine's cores | One node leads every group, and is started on its own cores. The run fails if another ever leads |
+| An idle follower, which mirrors the leader's disk cache and lends it back | The follower has no disk cache. The runs below still had one |
 | One group | Each stream of each capture is a group |
 | Files that lie in order | One volume in four has its clusters in the order of their first write |
 | A run that is cut short, with a cache that was sized for all of it | It prints the data for each byte of flash, and marks under 15 as a miss. Such a run gave 5.5 to 1, and a shorter one with a cache to match 4.3 |
@@ -94,3 +95,4 @@ old 1: 0.9 / 229. new 1: **368.6** / 367. old 2: 2.6 / 248. new 2: 41.8 / 225. o
 
 We expected about 6 to 1 with a fifteenth, since the reducer alone had gone from 3.5 to [6.0](bases-for-data-larger-than-flash.md). The running node gave 4.4, which is under the release's 4.8.
 The new disk cache had been tuned without this benchmark. Suspects, none of them tested: the two benchmarks scale their caches differently, the old node borrowed four times as much, and at half the speed it had time to cut every slice and to compress harder.
+The causes were [counted later](ratio-at-speed.md).
