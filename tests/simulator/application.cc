@@ -80,7 +80,8 @@ bool Application::is_confused() const {
 bool Application::may_lapse_at_start() const {
   // History cannot follow a primary where that cannot be read.
   return primary.failed_reads > 0 || estate_.excuses.may_doubt_a_log() || is_confused() ||
-         estate_.excuses.was_bypassed(group.name) || estate_.excuses.gap_groups.contains(group.name);
+         estate_.excuses.is_bypassed_after(group.name, down_since_.value()) ||
+         estate_.excuses.gap_groups.contains(group.name);
 }
 
 bool Application::may_lapse() const {

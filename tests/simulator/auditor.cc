@@ -107,6 +107,10 @@ Task<std::optional<Error>> Auditor::restore(Target target, bool from_store) {
     if (point.caveats.is_held_back &&
         (!from_store || !given_up_.empty() || may_lack_writes({.to = target.window.from})))
       target.window.from = Timestamp::min();
+    // The moment that was last shipped may have fallen to a bypass since.
+    if (point.caveats.is_held_back && target.window.from > point.label &&
+        may_fall_to_a_bypass(target.window.from) && may_fall_to_a_bypass(point.label + 1ns))
+      target.window.from = point.label;
     restored_.push_back({target, from_store, point.label, began, world_.true_time(), point.images,
                          point.caveats.is_unproven, point.caveats.is_held_back});
   } catch (const Error& error) {

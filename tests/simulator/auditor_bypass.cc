@@ -6,7 +6,8 @@ namespace varve::sim {
 
 bool Auditor::may_fall_to_a_bypass(Timestamp label) const {
   return std::ranges::any_of(estate_.excuses.bypasses, [&](const Excuses::Bypass& bypass) {
-    return bypass.group == group_.name && at(label).window.to > bypass.kept_until;
+    return bypass.group == group_.name && at(label).window.to > bypass.kept_until &&
+           at(label).window.from < bypass.ended;
   });
 }
 

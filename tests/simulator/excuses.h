@@ -27,6 +27,11 @@ struct Excuses {
     return std::ranges::count(bypasses, group, &Bypass::group) > 0;
   }
 
+  bool is_bypassed_after(const std::string& group, Timestamp time) const {
+    return std::ranges::any_of(
+        bypasses, [&](const Bypass& bypass) { return bypass.group == group && bypass.ended > time; });
+  }
+
   void note_unheard(const std::string& group, Timestamp since) {
     Timestamp& first = unheard_since.try_emplace(group, since).first->second;
     first = std::min(first, since);
@@ -73,7 +78,8 @@ struct Excuses {
   struct Bypass {
     std::string group;
     Window order;
-    Timestamp kept_until = Timestamp::min();  // Its gap may take no earlier moment: a later write was saved.
+    Timestamp kept_until = Timestamp::min();  // Its gap may take no earlier moment.
+    Timestamp ended = Timestamp::max();       // Its gap was seen closed, so it excuses nothing later.
   };
   std::list<Bypass> bypasses;
 

@@ -32,14 +32,16 @@ void HostMachine::note_failure(std::string_view volume, std::string_view why) {
 
 // An order that a crash cuts short may have taken effect, so each excuse stands until the answer ends it.
 Task<> HostMachine::obey_bypasses(splitter::Splitter& splitter) {
+  constexpr Duration kLogTimeIsKnownWithin = 1s;
   std::list<Excuses::Bypass>& all = estate_.excuses.bypasses;
   while (true) {
     co_await bypass_ordered_.wait();
+    const Timestamp time = estate_.world.true_time();
     std::map<std::string, std::list<Excuses::Bypass>::iterator> excuses;
     for (const Application& application : applications) {
       const std::string& group = application.group.name;
       if (!excuses.contains(group))
-        excuses[group] = all.insert(all.end(), {group, {estate_.world.true_time()}});
+        excuses[group] = all.insert(all.end(), {group, {time}, time - kLogTimeIsKnownWithin});
       excuses[group]->kept_until = std::max(excuses[group]->kept_until, application.last_saved_was_sent());
     }
     for (const auto& [group, outcome] : co_await splitter.bypass("operator")) {

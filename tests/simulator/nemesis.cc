@@ -41,6 +41,7 @@ Task<> Nemesis::run() {
 
   Scope faults;
   Scope copying;
+  copying.spawn(note_ends_of_bypasses());
   if (plan.one_wrong_clock) copying.spawn(count_clocks());
   if (plan.cloning) co_await meddler_.start_a_clone();
   if (plan.cloning) co_await offer_a_stale_disk(estate_, pick(world_, hosts_));

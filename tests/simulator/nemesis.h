@@ -43,6 +43,7 @@ class Nemesis {
   Task<> crash_host();
   Task<> restart_host();
   Task<> bypass();
+  Task<> note_ends_of_bypasses();
   Task<> drain_node();
   Task<> move_log();
   Task<> change_policy();

@@ -20,4 +20,19 @@ Task<> Nemesis::bypass() {
   --network_faults_;
 }
 
+Task<> Nemesis::note_ends_of_bypasses() {
+  for (;; co_await sleep_for(300ms)) {
+    for (const GroupInfo& group : estate_.plan.groups) {
+      if (!estate_.excuses.is_bypassed_after(group.name, world_.true_time())) continue;
+      const auto log = co_await estate_.attempt(
+          estate_.admin.call_leader(group.name, LogStatusRequest{.quick = true}, 1s));
+      if (!log || !log->state.is_protected() || log->state.gaps.empty()) continue;
+      for (Excuses::Bypass& bypass : estate_.excuses.bypasses) {
+        if (bypass.group == group.name && log->state.gaps.back().to > bypass.order.to)
+          bypass.ended = std::min(bypass.ended, world_.true_time());
+      }
+    }
+  }
+}
+
 }  // namespace varve::sim
