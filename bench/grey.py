@@ -4,7 +4,7 @@
 
 The node's journal is frozen for 100 ms at a time, its link is held to 8 Mbit/s, or it is stopped for 80 ms in
 each 100. With --all every node is, and nothing should move. The first two need root, and run in mount and
-network namespaces of their own. All files are in memory. At the end the restores are judged as by bench.storm.
+network namespaces of their own. All files are in memory. Restores are judged as by bench.storm.
 """
 
 import argparse
@@ -180,7 +180,8 @@ def main() -> int:
         slow = lab.names("node") if args.all else lab.names("node")[-1:]
         for node in slow if args.fault == "disk" else []:
             disks.enter_context(own_disk(lab, node))
-        return int(measure(lab, slow, args).missed)
+        score = measure(lab, slow, args)
+    return int(score.missed)
 
 
 if __name__ == "__main__":

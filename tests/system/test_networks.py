@@ -22,7 +22,7 @@ from lab.harness.programs import VARVE, VARVE_LAB, Background, MiB, run, wait_un
 
 @contextmanager
 def gateway(store, rule=lambda request: None, at=("127.0.0.1", 0), tls=None):
-    """Passes requests on to the HOST:PORT `store`, as a proxy too, unless `rule` gives a status and a body."""
+    """Passes requests on to the HOST:PORT `store`, as a proxy too, unless `rule` gives a status and body."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
