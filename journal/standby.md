@@ -65,4 +65,11 @@ Three planted bugs each leave out one ordering of a step: the redo's sync, the n
 
 Reading the code again found what no test had. A standby that met an unknown disk in use only tried again, so it would have overwritten a live primary at its splitter's next restart. It now notes such a disk, and leaves it alone.
 
+A model tester cut an image to 0 bytes, and `--status`, `--release` and `recover --test` all vouched for it: they read the note, and only a step compared stamps. Now one function says what disks hold, and it compares them.
+A device's count is lost in a reboot. Refusing then would stop a failover that has no store to compare with, so that gives a warning.
+The tester also had two groups follow `--onto` one file, each overwriting the other. That is refused within one `DIR`. Across two, only the stamps show it, afterwards.
+
+After a bucket was lost and protection started over, the standby took its moment for expired, and overwrote the only earlier one with nothing saved. A moment from before the group's first point now counts as lost, like one in a gap.
+And after a failback, a reboot started the old `protect --from`, which released the standby before anything was checked. A position that the disks are past now releases nothing. A bookmark or `latest` cannot be judged without the store, so the runbook also disables that service.
+
 One run of the restore's test downloaded 5.5 MB, where 40 others took 1.2 to 1.7. That is one frame more. Some packs of random data were 5 KB smaller than the rest, as they would be with one frame that is not in strips. That cause was not confirmed. The test's volume now has a seed.

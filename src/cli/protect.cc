@@ -105,7 +105,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   if (!options.from.empty() || !options.supersede.empty()) {
     const auto disks = std::views::values(settings.paths);
-    co_await standby::release_disks({disks.begin(), disks.end()});
+    co_await standby::release_disks({disks.begin(), disks.end()}, settings.splitter.claims);
   }
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);

@@ -8,6 +8,7 @@
 #include "base/runtime/child.h"
 #include "base/util/defer.h"
 #include "base/util/units.h"
+#include "cli/recovery_checks.h"
 #include "cli/recovery_plan.h"
 #include "cli/scratch.h"
 #include "config/text.h"
@@ -21,7 +22,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kGroupsAtOnce = 64;
 constexpr Duration kPause = 200ms;
-constexpr Duration kStandbyPatience = 30s;
+constexpr Duration kCatchUpPatience = 30s;
+constexpr Duration kCatchUpPause = 1s;
 constexpr Duration kSplitterPatience = 10min;
 
 struct Options {
@@ -38,6 +40,8 @@ struct Member {
   std::unique_ptr<Moment> moment;
   std::unique_ptr<nbd::Served> served;  // In a test.
   std::optional<standby::Held> held;
+  std::string
+      from;  // The point for `protect --from`. Empty if only the splitter can tell what the disks hold.
   std::string result = "not started";
   std::optional<Duration> started;  // Both count from the command's start.
   std::optional<Duration> healthy;
@@ -72,6 +76,7 @@ class Recovery {
     co_await note_failure(race(bring_up(), interrupted()));
     for (size_t left = options_.test ? members_.size() : 0; left > 0; --left)
       co_await note_failure(take_down(members_[left - 1]));
+    if (failure_ && !options_.test) tell_of_released(*failure_);
     write_report();
     if (failure_) throw Error(*failure_);
   }
@@ -84,6 +89,19 @@ class Recovery {
       if (failure_) spdlog::error("{}", error.what());
       if (!failure_) failure_ = error;
     }
+  }
+
+  void tell_of_released(Error& failure) const {
+    std::vector<std::string> groups;
+    for (const Member& member : members_) {
+      if (is_released(member)) groups.push_back(member.planned->name);
+    }
+    if (groups.empty()) return;
+    failure =
+        Error(failure.code(),
+              "{}\nThe disks of {} are released, so no standby keeps them current. Mend the cause and run "
+              "the plan again, or give the recovery up and run the standby with --take-back --once",
+              failure.what(), fmt::join(groups, ", "));
   }
 
   Task<> for_each_member(Task<> (Recovery::*step)(Member&)) {
@@ -104,6 +122,7 @@ class Recovery {
   }
 
   Task<> open(Member& member, Point point) {
+    member.moment.reset();
     member.source = std::make_unique<Source>(archive_, member.planned->name);
     member.source->give_up(options_.reading.given_up);
     member.moment = co_await open_moment(*member.source, point, {});
@@ -119,12 +138,24 @@ class Recovery {
   }
 
   standby::Held held_by_standby(const Member& member) const {
-    const auto held = standby::LocalFolder(plan_.standby / member.planned->name).held();
-    if (!held) {
-      throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}", plan_.standby.string(),
-                  member.planned->name);
+    const standby::Finding found = inspect(member);
+    if (!found.held) {
+      throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}: {}. Run it with --once",
+                  plan_.standby.string(), member.planned->name, found.why_none);
     }
-    return *held;
+    return *found.held;
+  }
+
+  standby::Finding inspect(const Member& member) const {
+    return standby::LocalFolder(plan_.standby / member.planned->name).inspect();
+  }
+
+  VolumePaths disks_of(const Member& member) const {
+    if (plan_.standby.empty()) return member.planned->disks;
+    VolumePaths disks;
+    for (const auto& [id, volume] : inspect(member).volumes)
+      disks[volume.name] = plan_.standby / member.planned->name / standby::image_name(volume.name);
+    return disks;
   }
 
   bool is_released(const Member& member) const {
@@ -156,7 +187,7 @@ class Recovery {
     server_.emplace(nbd::ServerOptions{.listen = "unix:" + socket_.string()}, exports);
   }
 
-  // A standby that stopped long ago must not become `latest` unnoticed.
+  // A moment becomes a group's present only if the plan names it, or the cluster says that it is `latest`.
   Task<> check_ready(Member& member) {
     const PlannedGroup& group = *member.planned;
     try {
@@ -166,26 +197,71 @@ class Recovery {
                   "{}\nA recovery needs a cluster that has adopted the bucket. To rehearse, add --test",
                   error.what());
     }
-    if (is_released(member) && !group.point) co_return;
-    co_await open(member, group.point.value_or(Latest{}));
-    if (plan_.standby.empty()) co_return;
-    const Instant deadline = now() + std::min(kStandbyPatience, group.timeout);
-    for (standby::Held held; (held = held_by_standby(member)).position != member.moment->position();) {
-      if (now() > deadline) {
-        throw Error(ErrorCode::kFailed,
-                    "the standby holds {}@{}, and not {}. Let it catch up, or give that group point = "
-                    "\"position:{}\"",
-                    group.name, format_time(held.time), format_time(member.moment->mark().time),
-                    held.position.value);
-      }
-      co_await sleep_for(kPause);
+    const std::vector<std::string> volumes = names_in(disks_of(member));
+    co_await require_no_splitter(invocation_.cluster(), group.name, volumes);
+    // With no --from, a splitter takes only the volume's present disk, or one that it finds to hold `latest`.
+    if (is_released(member) && !volumes.empty() && !inspect(member).held) co_return;
+    const Instant deadline = now() + std::min(kCatchUpPatience, group.timeout);
+    while (true) {
+      const std::string lag = co_await choose_moment(member);
+      if (lag.empty()) break;
+      if (now() > deadline) throw Error(ErrorCode::kFailed, "{}", lag);
+      co_await sleep_for(kCatchUpPause);
     }
   }
 
+  // A state directory uses each --from once, so every run must give the same one. The splitter waits for it
+  // to be shipped.
+  static void fill_from_latest(Member& member, Mark latest) {
+    member.from = "latest";
+    standby::Held& held = member.held.value();
+    if (std::exchange(held.position, latest.position) == latest.position) return;
+    held.time = latest.time;
+    held.warnings.push_back(fmt::format(
+        "{0}@latest was not in the bucket yet, so see `varve group show {0}` for whether it is exact",
+        member.planned->name));
+  }
+
+  // Returns what has yet to catch up, if anything.
+  Task<std::string> choose_moment(Member& member) {
+    const std::string& group = member.planned->name;
+    const Point point = member.planned->point.value_or(Latest{});
+    const auto lag = [&](std::string_view holder, const standby::Held& held, Position wanted) {
+      return fmt::format(
+          "the {0} holds {1}@position:{2}, of {3}, and not position:{4}. Let it catch up. To go on without "
+          "the writes between them, give that group "
+          "point = \"position:{2}\"",
+          holder, group, held.position.value, format_time(held.time), wanted.value);
+    };
+    co_await open(member, point);
+    const standby::Held stored = member.held.value();
+    member.from = fmt::format("position:{}", stored.position.value);
+    if (std::holds_alternative<Duration>(point)) {
+      throw Error(ErrorCode::kUsage, "a while ago is another moment at each run: give {} point = {:?}", group,
+                  member.from);
+    }
+    if (std::holds_alternative<Latest>(point)) {
+      const Mark latest = co_await ask_for_latest(invocation_.cluster(), group, stored.volumes);
+      if (plan_.standby.empty() && stored.position <= latest.position) {
+        fill_from_latest(member, latest);
+        co_return std::string();
+      }
+      const bool is_accepted = stored.position > latest.position && !options_.reading.given_up.empty();
+      if (stored.position != latest.position && !is_accepted)
+        co_return lag("bucket", stored, latest.position);
+    }
+    if (!plan_.standby.empty()) member.held = held_by_standby(member);
+    const standby::Held& held = member.held.value();
+    co_return held.position == stored.position ? std::string() : lag("standby", held, stored.position);
+  }
+
   Task<> release(Member& member) {
+    if (!member.held) co_return;
+    const Position checked = member.held->position;
     standby::LocalFolder folder(plan_.standby / member.planned->name);
-    co_await folder.release();
-    member.held = held_by_standby(member);
+    member.held = co_await folder.release();
+    if (!member.held || member.held->position != checked)
+      throw Error(ErrorCode::kFailed, "the disks of {} changed as they were released", member.planned->name);
   }
 
   // The command may be the splitter, or may start it and exit.
@@ -195,14 +271,10 @@ class Recovery {
     if (plan_.standby.empty()) options.emplace_back("--fill");
     for (const Member& member : members_) {
       const std::string& group = member.planned->name;
-      options.insert(options.end(),
-                     {"--from", fmt::format("{}@position:{}", group, member.held.value().position.value)});
-      for (const auto& [id, volume] : member.held.value().volumes) {
-        const fs::path disk = plan_.standby.empty()
-                                  ? member.planned->disks.at(volume.name)
-                                  : plan_.standby / group / standby::image_name(volume.name);
-        volumes.push_back(fmt::format("{}/{}={}", group, volume.name, disk.string()));
-      }
+      if (!member.from.empty())
+        options.insert(options.end(), {"--from", fmt::format("{}@{}", group, member.from)});
+      for (const auto& [volume, disk] : disks_of(member))
+        volumes.push_back(fmt::format("{}/{}={}", group, volume, disk.string()));
     }
     std::vector<std::string> words{"/bin/sh", "-ec", plan_.protect, "sh"};
     for (const auto& more : {options, volumes}) words.insert(words.end(), more.begin(), more.end());
@@ -250,8 +322,11 @@ class Recovery {
   Task<> start(Member& member) const {
     const PlannedGroup& group = *member.planned;
     spdlog::info("starting {}", group.name);
-    const Instant deadline = now() + group.timeout;
     member.result = "failed";
+    if (!options_.test)
+      co_await wait_until_served(invocation_.cluster(), group.name, names_in(disks_of(member)),
+                                 group.timeout);
+    const Instant deadline = now() + group.timeout;
     member.started = now() - began_;
     co_await require_pass(member, "start", group.start, deadline);
     co_await require_pass(member, "health", group.health, deadline, true);
@@ -275,7 +350,7 @@ class Recovery {
     Json groups = Json::array();
     Table table{{"GROUP", "RESULT", "MOMENT", "ITS AGE", "STARTED AFTER", "UP AFTER"}};
     std::string warnings;
-    for (const auto& [planned, source, moment, served, held, result, started, healthy] : members_) {
+    for (const auto& [planned, source, moment, served, held, from, result, started, healthy] : members_) {
       Json entry{{"group", planned->name},
                  {"result", result},
                  {"started_seconds", seconds(started)},

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/runtime/offload.h"
 #include "base/util/names.h"
 #include "cli/reading.h"
 #include "cli/scratch.h"
@@ -60,10 +61,10 @@ Task<> run_locally(Invocation& invocation, const Options& options) {
     try {
       status.held = options.release ? co_await folder.release() : folder.held();
       status.state = folder.is_released() ? State::kReleased : State::kFollowing;
-      if (!status.held) {
-        throw Error(ErrorCode::kFailed, "its disks {}hold no whole moment",
-                    folder.is_released() ? "are released, but " : "");
-      }
+      if (status.held) co_return;
+      status.trouble = Error(ErrorCode::kFailed, "{}{}", folder.is_released() ? "it is released, but " : "",
+                             folder.inspect().why_none);
+      if (options.release || !folder.is_released()) status.state = State::kFailing;
     } catch (const Error& error) {
       status.state = State::kFailing;
       status.trouble = error;
@@ -73,8 +74,40 @@ Task<> run_locally(Invocation& invocation, const Options& options) {
   require_no_trouble(groups, options);
 }
 
+// A service looks at the disks only when it takes a step, so they may have changed since.
+Task<StandbyGroups> inspected(StandbyGroups groups, fs::path directory) {
+  co_await offload(Pool::kBlocking, [&] {
+    for (auto& [group, status] : groups) {
+      if (!status.held) continue;
+      try {
+        const standby::Finding found = LocalFolder(directory / group).inspect();
+        if (!found.held) throw Error(ErrorCode::kFailed, "{}", found.why_none);
+      } catch (const Error& error) {
+        status.held.reset();
+        if (!status.trouble) status = {State::kFailing, std::nullopt, error, status.sum};
+      }
+    }
+  });
+  co_return groups;
+}
+
+// From each image in the standby's folder to its disk.
+using Links = std::map<fs::path, fs::path>;
+
+Links images_in(const fs::path& directory) {
+  Links images;
+  std::error_code ignored;
+  for (const fs::path& group : fs::directory_iterator(directory, ignored)) {
+    for (const fs::path& image : fs::directory_iterator(group, ignored)) {
+      if (image.extension() == ".img") images[image] = fs::canonical(image, ignored);
+    }
+  }
+  return images;
+}
+
 // A link with a wrong name would never be used, so a new one is checked against the store.
 Task<> link_disks(const Bucket& bucket, const Options& options) {
+  const Links images = options.onto.empty() ? Links() : images_in(options.folder);
   for (const auto& [name, disk] : parse_volume_paths(options.onto, "--onto")) {
     const size_t slash = name.find('/');
     if (slash == std::string::npos) throw Error(ErrorCode::kUsage, "--onto takes GROUP/VOLUME=PATH");
@@ -90,6 +123,11 @@ Task<> link_disks(const Bucket& bucket, const Options& options) {
     if (fs::canonical(link, error) == fs::canonical(disk)) continue;
     if (!(co_await find_catalogue(bucket, group)).state.find_volume(volume))
       throw Error(ErrorCode::kNotFound, "the store's {} has no volume {}", group, volume);
+    for (const auto& [image, taken] : images) {
+      if (taken == fs::canonical(disk) || fs::equivalent(taken, disk, error))
+        throw Error(ErrorCode::kUsage, "{} is the disk of {}: give {} another", disk.string(), image.string(),
+                    name);
+    }
     fs::create_directories(link.parent_path(), error);
     fs::create_symlink(fs::absolute(disk), link, error);
     if (error)
@@ -136,15 +174,17 @@ Task<> run(Invocation& invocation, const Options& options) {
   };
   standby::Service service(bucket, open_folder, *cache, settings);
   const auto write_metrics = [&]() -> Task<> {
-    if (!options.metrics.empty())
-      co_await write_standby_metrics(service.groups(), settings.delay, options.metrics);
+    if (options.metrics.empty()) co_return;
+    const StandbyGroups groups = co_await inspected(service.groups(), options.folder);
+    co_await write_standby_metrics(groups, settings.delay, options.metrics);
   };
 
   if (options.once) {
     co_await service.catch_up();
     co_await write_metrics();
-    print_standby(invocation, service.groups(), options.folder, true);
-    co_return require_no_trouble(service.groups(), options);
+    const StandbyGroups groups = co_await inspected(service.groups(), options.folder);
+    print_standby(invocation, groups, options.folder, true);
+    co_return require_no_trouble(groups, options);
   }
   co_await write_metrics();
   service.start();
@@ -155,7 +195,8 @@ Task<> run(Invocation& invocation, const Options& options) {
                options.folder);
   co_await invocation.wait_for_stop();
   co_await service.stop();
-  print_standby(invocation, service.groups(), options.folder, true);
+  const StandbyGroups groups = co_await inspected(service.groups(), options.folder);
+  print_standby(invocation, groups, options.folder, true);
 }
 
 const Registration kStandby([](CLI::App& varve) {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 from contextlib import suppress
@@ -135,6 +136,86 @@ def test_a_plan_without_a_standby_fills_its_disks(lab, make_lab, folder):
     second.varve("adopt", "--yes", "--fence")
     assert results(recover(second, plan)) == ["up", "up"]
     assert_protected(second)
+
+
+def states(lab, folder):
+    return {each["state"] for each in lab.json(*standby(lab, folder, "--status"))["groups"]}
+
+
+def test_a_recovery_has_the_writes_that_were_saved_and_not_shipped(lab, folder):
+    plan = write_plan(lab, folder, fills=True)
+    plan.write_text(plan.read_text().replace('"5s"', '"1m"'))  # The fill waits for the next shipment.
+    lab.host.client("db/v").pwrite(b"late", MiB - 4)
+    lab.host.kill()
+    assert recover(lab, plan)["passed"]
+    assert (lab.restore("db@latest") / "v.img").read_bytes().endswith(b"late")
+
+
+def test_a_live_splitter_and_a_stale_release_are_refused(lab, folder):
+    plan = write_plan(lab, folder)
+    lab.varve(*standby(lab, folder, "--once"))
+    assert "a splitter is serving" in recover(lab, plan, expect=1)["error"]
+    assert states(lab, folder) == {"following"}
+
+    lab.varve(*standby(lab, folder, "--release"))
+    lab.host.client("db/v").pwrite(b"late", MiB - 4)
+    lab.host.stop()
+    error = recover(lab, plan, expect=1)["error"]
+    assert "Let it catch up" in error and "db, app are released" in error
+    assert (lab.restore("db@latest") / "v.img").read_bytes().endswith(b"late")
+
+
+@pytest.mark.parametrize("fills", [False, True])
+def test_a_plan_is_run_again_after_its_splitter_has_died(lab, folder, fills):
+    plan = write_plan(lab, folder, fills)
+    plan.write_text(plan.read_text().rpartition("start = ")[0])  # So only db is written.
+    lab.host.stop()
+    lab.varve(*standby(lab, folder, "--once"))
+    recover(lab, plan)
+    io = ("qemu-io", "-f", "raw", f"nbd+unix:///db/v?socket={lab.sockets}/recovered", "-c")
+    run(*io, "write -P 3 8k 4k")
+    lab.wait("db", "shipped")
+    splitter = os.pidfd_open(int((folder / "splitter.pid").read_text()))
+    signal.pidfd_send_signal(splitter, signal.SIGKILL)
+    select.select([splitter], [], [])
+    os.close(splitter)
+    assert results(recover(lab, plan)) == ["up", "up"]
+    run(*io, "read -P 3 8k 4k")
+
+
+def test_no_application_starts_without_all_of_its_volumes(lab, folder):
+    plan = write_plan(lab, folder, fills=True)
+    lab.host.stop()
+    (folder / "app.img").write_bytes(b"not empty" * 512)
+    report = recover(lab, plan, expect=1)
+    assert results(report) == ["up", "failed"] and "does not serve app/v" in report["error"]
+    assert (folder / "order").read_text() == "start db\n"
+
+
+def test_nothing_vouches_for_a_changed_disk(lab, folder):
+    plan = write_plan(lab, folder)
+    lab.host.stop()
+    lab.varve(*standby(lab, folder, "--once"))
+    os.utime(folder / "standby/db/v.img")
+    lab.varve(*standby(lab, folder, "--status"), expect=1)
+    lab.varve(*standby(lab, folder, "--once"))
+    assert states(lab, folder) == {"following"}
+
+    os.truncate(folder / "standby/db/v.img", 0)
+    complaint = "db/v.img is not as the standby left it"
+    for arguments in ((), ("--test",)):
+        error = recover(lab, plan, *arguments, expect=1)["error"]
+        assert complaint in error and "are released" not in error
+    for option in ("--status", "--release"):
+        db = lab.json(*standby(lab, folder, option), expect=1)["groups"][1]
+        assert complaint in db["error"] and db["position"] is None
+
+
+def test_two_groups_do_not_follow_onto_one_disk(lab, folder):
+    (disk := folder / "disk").touch()
+    alone = ("standby", "--once", "--to", folder / "standby", "--from-store", lab.kit)
+    lab.varve(*alone, "db", f"--onto=db/v={disk}")
+    assert "is the disk of" in lab.varve(*alone, "app", f"--onto=app/v={disk}", expect=2).stderr
 
 
 @pytest.mark.skipif(not (CAN_MOUNT and PROGRAMS), reason="needs root, FUSE and PostgreSQL")

@@ -254,3 +254,50 @@ def test_mistakes_are_refused_and_change_nothing(lab):
         assert "another process" in once(lab, expect=1)["error"]
         released = lab.json("standby", "--all", "--to", lab.dir / "standby", "--release")
     assert released["protect"]["arguments"][1] == f"g@position:{released['groups'][0]['position']}"
+
+
+def test_the_splitter_of_an_earlier_failover_releases_nothing(lab):
+    lab.create_group("g")
+    host = lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    earlier = once(lab)["protect"]["arguments"]
+    write_pages(host, "g/v", 3)
+    lab.wait("g", "shipped")
+    once(lab)
+    places = ("--state", lab.fresh_path("host"), "--listen", f"unix:{lab.sockets}/earlier")
+    assert "has gone on" in lab.varve("protect", *places, *earlier, config=lab.host_config, expect=2).stderr
+    assert once(lab)["state"] == "following"
+
+
+def test_a_moment_that_was_lost_with_the_bucket_is_saved(lab):
+    lab.create_group("g")
+    lab.primary("g/v").write_bytes(b"\1" * MiB)
+    host = lab.protect("g/v")
+    lab.wait("g", "shipped")
+    once(lab)
+    host.client("g/v").pwrite(b"\2" * MiB, 0)
+    lab.wait("g", "shipped")
+    for path in (lab.root / "data/store/objects/varve").iterdir():
+        path.rename(lab.fresh_path("lost"))
+    assert lab.json("adopt", "--yes")["started_over"]
+    lab.wait("g", "protected")
+    lab.wait("g", "shipped")
+    assert Path(once(lab)["saved"][1]).read_bytes() == b"\1" * MiB
+    assert is_current(lab)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")
+def test_a_device_that_was_attached_anew_is_released_with_a_warning(lab, folder):
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    (folder / "backing").write_bytes(bytes(MiB))
+    (link := lab.dir / "standby/g/v.img").parent.mkdir(parents=True)
+    for option in ("--once", "--release"):
+        device = run("losetup", "-f", "--show", folder / "backing").stdout.strip()
+        try:
+            link.symlink_to(device)
+            assert ("attached anew" in lab.varve(*words(lab, "g", option)).stdout) == (option == "--release")
+            link.unlink()
+        finally:
+            run("losetup", "--detach", device)

@@ -13,6 +13,7 @@
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/image.h"
+#include "history/point.h"
 
 namespace varve::standby {
 namespace {
@@ -38,11 +39,39 @@ uint64_t sectors_changed(dev_t device) {
   return columns[kWritten] + columns[kDiscarded];
 }
 
+std::string lasting_identity_of(const fs::path& path, bool is_device) {
+  return is_device ? lasting_name_of(path) : identity_of(path);
+}
+
+std::string changes_of(const fs::path& path, const struct stat& facts) {
+  return S_ISBLK(facts.st_mode)
+             ? fmt::format("{} {}", identity_of(path), sectors_changed(facts.st_rdev))
+             : fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+}
+
+Finding compare_stamps(const Folder& folder, const StandbyNote& note) {
+  Finding found{.held = note.whole_moment(), .volumes = note.held ? note.held->volumes : Shapes()};
+  if (!found.held || note.pending) return found;
+  for (const auto& [volume, left] : note.disks) {
+    const std::string path = folder.path_of(image_name(volume));
+    struct stat facts{};
+    const bool is_same_disk = ::stat(path.c_str(), &facts) == 0 &&
+                              lasting_identity_of(path, S_ISBLK(facts.st_mode)) == left.identity;
+    if (is_same_disk && changes_of(path, facts) == left.changes) continue;
+    // A device's count begins anew with each attachment, and a reboot must not prevent a failover.
+    const bool has_lost_count = S_ISBLK(facts.st_mode) && !left.changes.starts_with(identity_of(path) + " ");
+    if (!is_same_disk || !has_lost_count || folder.has(kHandedOver))
+      return {std::nullopt, path + " is not as the standby left it", found.volumes};
+    found.held->warnings.push_back(
+        path + " has been attached anew, so only a comparison can show that nothing else has written it");
+  }
+  return found;
+}
+
 class LocalStandbyDisk : public StandbyDisk {
  public:
   explicit LocalStandbyDisk(const fs::path& path)
-      : image_(path, Others::kMayRead),
-        identity_(image_.is_device() ? lasting_name_of(path) : identity_of(path)) {}
+      : image_(path, Others::kMayRead), identity_(lasting_identity_of(path, image_.is_device())) {}
 
   bool is_device() const override { return image_.is_device(); }
   void require_room(uint64_t size) const override { image_.require_room(size); }
@@ -80,10 +109,7 @@ class LocalStandbyDisk : public StandbyDisk {
       struct stat facts{};
       if (::fstat(image_.file().number(), &facts) != 0)
         throw_errno("cannot look at " + image_.path().string());
-      return DiskStamp{
-          identity_,
-          is_device() ? fmt::format("{} {}", identity_of(image_.path()), sectors_changed(facts.st_rdev))
-                      : fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec)};
+      return DiskStamp{identity_, changes_of(image_.path(), facts)};
     });
   }
 
@@ -104,6 +130,16 @@ std::set<fs::path> unreleased_folders(const std::vector<fs::path>& disks) {
     }
   }
   return places;
+}
+
+// The service of an earlier failover may start again, on disks that a standby has taken back since.
+void require_position(const fs::path& place, const Held& held, const Point& claimed) {
+  const auto* position = std::get_if<Position>(&claimed);
+  if (position == nullptr || *position >= held.position) return;
+  throw Error(ErrorCode::kUsage,
+              "{0} is a standby's, and has gone on to position:{1}, so it was not released. To fail over to "
+              "it, give `--from {2}@position:{1}`",
+              place.string(), held.position.value, place.filename().string());
 }
 
 }  // namespace
@@ -160,11 +196,18 @@ Task<> LocalFolder::remove(std::string name) {
   });
 }
 
-std::optional<Held> LocalFolder::held() const {
-  try {
+Finding LocalFolder::inspect() const {
+  const auto read_note = [this] {
     const Descriptor file(path_ / kStateFolder / kNoteFile, O_RDONLY);
-    const StandbyNote note = decode_note(file.read(0, file.size()));
-    return note.pending || (note.held && has_images(*this, *note.held)) ? note.whole_moment() : std::nullopt;
+    return file.read(0, file.size());
+  };
+  try {
+    // A running standby replaces its note before it writes a disk.
+    while (true) {
+      const Bytes note = read_note();
+      Finding found = compare_stamps(*this, decode_note(note));
+      if (found.held || read_note() == note) return found;
+    }
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;
     return {};
@@ -186,8 +229,9 @@ Task<std::optional<Held>> LocalFolder::release() {
   }
   StandbyNote note = co_await load_note(*this);
   co_await finish_step(*this, note);
+  std::optional<Held> moment = held();
   co_await mark(kHandedOver);
-  co_return held();
+  co_return moment;
 }
 
 std::vector<std::string> groups_in(const fs::path& directory) {
@@ -201,7 +245,7 @@ std::vector<std::string> groups_in(const fs::path& directory) {
   return groups;
 }
 
-Task<> release_disks(std::vector<fs::path> disks) {
+Task<> release_disks(std::vector<fs::path> disks, std::map<std::string, std::string> claims) {
   std::set<fs::path> places;
   try {
     places = co_await with_timeout(kLookPatience, "looking at the disks",
@@ -211,11 +255,15 @@ Task<> release_disks(std::vector<fs::path> disks) {
   }
   for (const fs::path& place : places) {
     const LocalFolder folder(place);
-    if (folder.is_released() || folder.held()) continue;
+    if (folder.is_released()) continue;
+    const Finding found = folder.inspect();
+    if (const auto claim = claims.find(place.filename()); found.held && claim != claims.end())
+      require_position(place, *found.held, parse_point(claim->second.substr(claim->second.find('@') + 1)));
+    if (found.held) continue;
     throw Error(ErrorCode::kUsage,
-                "{} is a standby's, and holds no whole moment. To use its disks all the same, first run "
+                "{} is a standby's, and {}. To use its disks all the same, first run "
                 "`varve standby {} --to {} --release`",
-                place.string(), place.filename().string(), place.parent_path().string());
+                place.string(), found.why_none, place.filename().string(), place.parent_path().string());
   }
   auto next = places.begin();
   co_await parallel_for(places.size(), kReleasesAtOnce, [&](size_t) -> Task<> {

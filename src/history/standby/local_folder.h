@@ -8,6 +8,13 @@ namespace varve::standby {
 
 constexpr size_t kReleasesAtOnce = 64;
 
+// What the note says of a group's disks, once their stamps have been compared with it.
+struct Finding {
+  std::optional<Held> held;  // The moment that they hold, or reach with no store.
+  std::string why_none = "its disks hold no whole moment";
+  Shapes volumes;  // Those of the note, whatever has become of their disks.
+};
+
 class LocalFolder : public Folder {
  public:
   explicit LocalFolder(std::filesystem::path path) : path_(std::move(path)) {}
@@ -23,8 +30,9 @@ class LocalFolder : public Folder {
   Task<> rename(std::string from, std::string to) override;
   Task<> remove(std::string name) override;
 
-  // The moment that the disks hold, or reach with no store. It needs no lock.
-  std::optional<Held> held() const;
+  // These need no lock.
+  Finding inspect() const;
+  std::optional<Held> held() const { return inspect().held; }
 
   // Hands the disks over: once it returns, no standby writes them until it is told to take them back. Returns
   // the moment that they were left at, if they hold one.
@@ -41,7 +49,7 @@ class LocalFolder : public Folder {
 std::vector<std::string> groups_in(const std::filesystem::path& directory);
 
 // For a splitter that is about to open these. It releases the groups of those that are a standby's, or throws
-// if one holds no moment.
-Task<> release_disks(std::vector<std::filesystem::path> disks);
+// if one holds no moment, or is past the position that `claims` has for its group.
+Task<> release_disks(std::vector<std::filesystem::path> disks, std::map<std::string, std::string> claims);
 
 }  // namespace varve::standby

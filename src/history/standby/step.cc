@@ -322,7 +322,8 @@ class Step {
 }  // namespace
 
 bool is_lost(const Held& held, const GroupState& state) {
-  return held.time > state.time || find_outage(state.gaps, held.time) != nullptr;
+  return held.time > state.time || held.time < state.first_point.value_or(Timestamp{}) ||
+         find_outage(state.gaps, held.time) != nullptr;
 }
 
 Task<StepResult> prepare_step(Folder& folder, StandbyNote& note, Moment& target, Held held, OpenDisks& disks,
