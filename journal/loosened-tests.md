@@ -306,13 +306,13 @@ A model that had written none of them read the changes to existing tests and jud
 
 ## After the standby, the bypass, fills and upkeep
 
-A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `b63204ac`. It ran none of them.
+A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `15d6c0fd`. It ran none of them.
 
 | Weaker, and may hide a fault | Verdict | The mend |
 | --- | --- | --- |
-| The simulator's excuses for a bypass | Wider than their reason, since none ends. After one bypass, any later point of that group may be taken back, or lost in an adoption, and any later start may open a gap. They also reach back to the last saved write, so an idle group may lose a bookmark from before the outage. A model tester found such a loss | End them when the bypass's gap has closed, and begin them just before the order |
+| The simulator's excuses for a bypass | They were wider than their reason, since none ended. After one bypass, any later point of that group could be taken back, or lost in an adoption, and any later start could open a gap. They also reached back to the last saved write, so an idle group could lose a bookmark from before the outage. A model tester found such a loss | Made: they begin at most a second before the order, and end once its gap is seen closed. One more came with that, for a held-back `latest` within those bounds |
 | It accepts an exact moment that is as old as the bypass | It must be one moment of all volumes, and end up in a gap. But it lacks acknowledged writes, which is [an open row](../docs/known-issues.md#wrong-answers) | Take it out with that row |
-| `test_fill.py` lost the tests of recognising a fill's target | Their mechanism is gone, but their situation is not. A model tester then had a fill go on over a wiped disk, and serve zeros. The fill after a step of the clocks, and the one through a gap, have no successor either | Port those three situations |
+| `test_fill.py` lost the tests of recognising a fill's target | Their mechanism is gone, but their situation is not. A model tester then had a fill go on over a wiped disk, and serve zeros. The fill after a step of the clocks, and the one through a gap, had no successor either | Made: all three are back. But the last no longer asks that the fill tells of the gap, since it does not. That is [an open row](../docs/known-issues.md#wrong-answers) |
 
 | Weaker, with no fault in sight | Verdict |
 | --- | --- |
@@ -328,6 +328,7 @@ A model that had written none of them read the changes to existing tests and jud
 | --- | --- |
 | `serve --fill` is gone from three system tests, with `page_sums_test.cc`, the overlay's log and one known-issue case | Kills in a fill, a disk that is in use and a stale disk afterwards are all tried with `protect --fill` |
 | The estate of `plan` now fits its link | A narrower link, and a smaller budget, must each still fail |
+| Two refusals say that a disk is empty or half filled, where they said stale; `wait --checked` fails after a failed check | The same refusals, and the last is stricter |
 | Two tests of `plan` expect a smaller table of marks | The same sums, and 1 TB of flash must now fit in 8 GB |
 
 | As strict, or stricter | Verdict |
@@ -336,7 +337,8 @@ A model that had written none of them read the changes to existing tests and jud
 | `GoneBack.AGapThatEtcdHadNotNoted...` and `...ADamagedVouchCostsNone...` | Each keeps its known issue's fault, adds others, and must pass |
 | `Log.APauseOfAHostAndEveryCopy...` | The same assertion, and three faults for one. It has seven nodes, so the known issue's five are no longer tried |
 | `Doubt.AGapThatOnlyTheLeaderKnowsOf...` parks a commit first | Its premise was a race, and is still asserted |
+| `Bypass.StartsACrashedHost...` restores a moment 2 s after the crash | Stricter: it took whichever moment was left before the gap |
 | Two tests of dead clients have twelve clients, and large writes; `test_collection_runs_by_itself...` is back to 60 s | Stricter. The last relies on the part copies that the lab's store has gained |
 | `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. No simulated store gives a false checksum |
-| The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse. A standby's disks are judged as a restore |
+| The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse, but that a thin link counts as a cut beside a wrong clock. A standby's disks are judged as a restore |
 | `collector-bench` turns thinning's last look off | Its store never ends such a read. So its figures leave that cost out |
