@@ -22,6 +22,23 @@ A period overwrites a few pages of nearly every pack, so each look downloaded ne
 
 The same call ended `gc`'s [wait for a late listing](bugs/gc-takes-minutes-under-faults.md#late-listings). An upload lies on one disk, so two copies into it show that one disk has both versions of a pack.
 
+### A question that no record answers
+
+A second reading found the design above too trusting. Packs of up to 5 MiB had no range, and the others a range of the whole object, which a store may treat as none.
+Worse, without SHA-256 we compared the part's ETag with the object's: the store's record with itself.
+
+| Option | |
+| --- | --- |
+| Trust a store that has passed a probe | We cannot make an object rot. A probe shows that a store can compute, not that it does where it has a record |
+| Ask for a kind of checksum that we never sent | A store may compute several at the upload |
+| Two halves | Twice the requests, and a second pass of hashing over half of each upload |
+| **All but the last byte** | Built. The signature's hash passes through that state, so it is free. The request that fetched the note fetched one byte already |
+
+- The note has our own MD5 of that range too, but only once the store has answered without SHA-256. That is a second pass over each upload, which other stores are spared.
+- Amazon's reference allows a range only of objects over 5 MB. A public test that is marked as validated against S3 copies ranges of ten bytes. We have not tried S3. If it refuses, packs are downloaded.
+- A store that ignores the range gives another digest, so its packs are downloaded too. To pass unread, it would have to take the answer out of our note.
+- The lab's store now repeats its record for a whole object. `S3RotTest` spoils the first byte, the last, and the one before it.
+
 ## When to rewrite
 
 A pack is rewritten when the storage that this saves is worth more than its download and requests. That needs the pack's remaining life, which nobody knows. We take the retention, or 30 days if that is longer, divided by the share that is needed:
@@ -60,3 +77,6 @@ Nor did we record at shipping which bytes deltas copy. Following them still open
 | **A server with no state, which the nodes call** | Built. It is in no list, so nothing can count it |
 
 A version's key is claimed in etcd only once its content is fixed, so rewriting is two calls. A copy of the bucket would pass any look at old objects, so a node stores a new one and has it read that.
+
+At first it heard of no revocation, since it has no etcd. The nodes could tell it, but after a restart it would not know whom to believe. So it reads the bucket's copy of the list, before it listens.
+That is two small reads every 2 s, and a listing each minute. While the store is down it hears nothing, and can do nothing for a caller either.

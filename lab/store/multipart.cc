@@ -23,39 +23,43 @@ std::string unquoted(const std::string& etag) {
   return boost::trim_copy_if(etag, [](char c) { return c == '"'; });
 }
 
-// No object's file is ever changed, so the part can be a link to it. Its checksum is of what the disk has
-// now.
-void copy_part(const Operation& operation, const fs::path& part) {
+// As lazy as a store may be: it repeats a whole object's ETag from its records, and reads only to copy a
+// range. It keeps no such part, so the upload cannot be completed.
+void copy_part(const Operation& operation) {
   std::string source = percent_decode(std::string(operation.exchange.headers()["x-amz-copy-source"]));
   if (source.starts_with('/')) source.erase(0, 1);
   const size_t slash = source.find('/');
-  const fs::path link = part.parent_path() / ObjectFiles::unique_name();
-  std::error_code absent;
-  fs::create_hard_link(operation.files.object_path(source.substr(0, slash), source.substr(slash + 1)), link,
-                       absent);
-  auto object = ObjectFiles::open(link);
+  auto object =
+      ObjectFiles::open(operation.files.object_path(source.substr(0, slash), source.substr(slash + 1)));
   if (!object) throw S3Error(404, "NoSuchKey", "The key does not exist.");
-  fs::rename(link, part);
-  fs::remove(link);  // A rename leaves it if the part was that file already.
-  const std::string_view range = operation.exchange.headers()["x-amz-copy-source-range"];
-  if (!range.empty() && range != fmt::format("bytes=0-{}", object->info.size - 1))
-    throw S3Error(501, "NotImplemented", "The lab's store copies only whole objects.");
+  constexpr std::string_view kFromStart = "bytes=0-";
+  const std::string range(operation.exchange.headers()["x-amz-copy-source-range"]);
+  if (!range.empty() && !range.starts_with(kFromStart))
+    throw S3Error(501, "NotImplemented", "The lab's store copies only from an object's start.");
+  uint64_t left = range.empty() ? object->info.size : parse_number(range.substr(kFromStart.size())) + 1;
+  if (left > object->info.size)
+    throw S3Error(400, "InvalidArgument", "The range goes past the object's end.");
+  XmlReply reply("CopyPartResult");
+  if (left == object->info.size) {
+    reply.root().add("ETag", object->info.etag);
+    return reply.send(operation.exchange);
+  }
   Digest digest(EVP_sha256());
   std::string piece(size_t{256} << 10, '\0');
   boost::system::error_code error;
-  while (const size_t size = object->file.read(piece.data(), piece.size(), error))
+  while (const size_t size = object->file.read(piece.data(), std::min(left, piece.size()), error)) {
     digest.add({piece.data(), size});
+    left -= size;
+  }
   if (error) throw S3Error(500, "InternalError", "The store's disk failed: " + error.message());
-  XmlReply reply("CopyPartResult");
-  reply.root().add("ETag", object->info.etag).add("ChecksumSHA256", base64(digest.finish()));
+  reply.root().add("ETag", ObjectFiles::unique_name()).add("ChecksumSHA256", base64(digest.finish()));
   reply.send(operation.exchange);
 }
 
 void upload_part(const Operation& operation, const fs::path& upload) {
   const uint64_t number = parse_number(operation.exchange.parameter("partNumber"));
   if (number < 1 || number > kMostParts) throw S3Error(400, "InvalidArgument", "Parts go from 1 to 10000.");
-  if (operation.exchange.headers().count("x-amz-copy-source") != 0)
-    return copy_part(operation, upload / std::to_string(number));
+  if (operation.exchange.headers().count("x-amz-copy-source") != 0) return copy_part(operation);
   Draft draft = operation.files.new_draft();
   operation.exchange.read_body([&](std::string_view piece) { draft.append(piece); });
   operation.exchange.reply(200, {{"ETag", draft.publish_as(upload / std::to_string(number)).etag}});

@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "config/pki.h"
+#include "node/access/stored_revocations.h"
 #include "node/collect/collector.h"
 #include "node/collect/upkeep_node.h"
 
@@ -15,8 +17,13 @@ Task<> run(Invocation& invocation) {
   }
   const Address listen =
       config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen;
-  const UpkeepNode node({invocation.configured_store(), *config.store.encryption_key},
-                        CollectOptions().read_memory, invocation.network().listen(listen));
+  const Bucket bucket{invocation.configured_store(), *config.store.encryption_key};
+  StoredRevocations revocations(bucket, inspect_certificate(config.credentials.authority).serial);
+  co_await revocations.wait_until_read();
+  TlsNetwork& network = invocation.network();
+  network.refuse_revoked([&](const Identity& peer) { return revocations.is_revoked(peer); });
+  const Defer refuse_all([&] { network.refuse_revoked([](const Identity&) { return true; }); });
+  const UpkeepNode node(bucket, CollectOptions().read_memory, network.listen(listen));
   spdlog::info("ready for nodes whose store.upkeep_node is {}", config.node.address);
   co_await invocation.wait_for_stop();
 }

@@ -1,6 +1,8 @@
 // The S3 client against whole services: the lab's store, on bad behaviour, and MinIO.
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "base/runtime/event_loop.h"
@@ -119,6 +121,10 @@ TEST_P(S3ListingTest, VerifiesInPlaceOnlyWhatAPlainUploadHasStored) {
   loop_.run([&]() -> Task<> {
     std::vector<std::string> keys = {"absent", "without our note"};
     co_await store_->put_once(keys[1], noise(10));
+    // The first answer shows which digest this store gives.
+    const std::vector<std::string> first = {"first"};
+    co_await store_->put(first[0], {noise(10)}, kData);
+    co_await store_->verify_in_place(first);
     std::vector<ListedObject> ours;
     for (size_t size = 100'000; size < 100'040; ++size) {
       ours.push_back({keys.emplace_back(fmt::format("packs/{} &é", size)), size});
@@ -128,6 +134,38 @@ TEST_P(S3ListingTest, VerifiesInPlaceOnlyWhatAPlainUploadHasStored) {
     EXPECT_LT(store_->traffic().downloaded_bytes, 100'000U);
   });
 }
+
+// The lab's store answers the copy of a whole object from its records.
+class S3RotTest : public S3ListingTest {
+ protected:
+  void spoil(const Bytes& content, size_t offset) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(folder_ / "data")) {
+      if (!entry.is_regular_file()) continue;
+      std::fstream file(entry.path());
+      const size_t start = std::string(std::istreambuf_iterator<char>(file), {}).find(content.text());
+      if (start != std::string::npos)
+        file.seekp(static_cast<std::streamoff>(start + offset))
+            .put(static_cast<char>(~content.text()[offset]));
+    }
+  }
+};
+
+TEST_P(S3RotTest, IsFoundThoughTheStoreHasEachChecksumOnRecord) {
+  loop_.run([&]() -> Task<> {
+    for (const size_t size : {2000UL, 6 * kMiB}) {
+      const Bytes content = noise(size);
+      for (const size_t offset : {0UL, size - 2, size - 1}) {
+        const std::vector<std::string> keys = {fmt::format("packs/{}-{}", size, offset)};
+        co_await store_->put(keys[0], {content, Bytes()}, kData);
+        EXPECT_THAT(co_await store_->verify_in_place(keys), testing::SizeIs(1)) << keys[0];
+        spoil(content, offset);
+        EXPECT_THAT(co_await store_->verify_in_place(keys), testing::IsEmpty()) << keys[0];
+      }
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Lazy, S3RotTest, testing::Values("lab"));
 
 TEST_P(S3ListingTest, ListsAndRemovesMoreThanOnePage) {
   loop_.run([&]() -> Task<> {

@@ -29,6 +29,25 @@ def test_an_upkeep_node_is_used_while_it_runs_and_missed_when_it_does_not(make_l
     lab.varve("check", "--read-data")
 
 
+def test_an_upkeep_node_heeds_revocations_from_before_and_after_its_start(make_lab):
+    lab = make_lab(store_latency="2ms-10ms")
+    address = f"127.0.0.1:{free_port()}"
+    for name in ("before", "after", "trusted"):
+        words = ("node", "add", name, f"127.0.0.1:{free_port()}", "--out", lab.dir / f"{name}.toml")
+        lab.varve(*words, config=lab.root / "cluster.toml")
+
+    def is_refused(name):
+        ask = ("credentials", "list", "--set", f"cluster.nodes={address}")
+        return "revoked" in lab.varve(*ask, config=lab.dir / f"{name}.toml", expect=None).stderr
+
+    lab.varve("credentials", "revoke", "before", "--yes")
+    with start_upkeep_node(lab, address):
+        assert is_refused("before")
+        lab.varve("credentials", "revoke", "after", "--yes")
+        wait_until(lambda: is_refused("after"), "a refusal")
+        assert not is_refused("trusted")
+
+
 def test_the_scrub_has_the_store_verify_packs_and_so_finds_rot(make_lab):
     lab = make_lab(store_latency="2ms-10ms")
     lab.create_group("g", keep_all="1s", keep="none")

@@ -121,23 +121,24 @@ Task<> S3Store::abort_left_uploads() {
   for (const std::string& id : ids) co_await session_->call(abortion_of_upload(key, id));
 }
 
-// To copy an object into a part, the store must read it, and it answers with the digest of what it read.
-// Returns the object's size if that is the digest that it was uploaded with.
+// A store answers a copy into a part with that part's digest. It may have a whole object's on record, so it
+// copies all but the last byte, which is downloaded. Returns the object's size if both are as uploaded.
 Task<std::optional<uint64_t>> S3Store::verify_by_copy(std::string key, std::string upload) {
   HttpResponse object;
   co_await session_->call(
       {.key = session_->prefix() + key,
-       .headers = {{"range", "bytes=0-0"}},
+       .headers = {{"range", "bytes=-1"}},
        .urgency = Urgency::kData,
        .expected_errors = {"NoSuchKey", "InvalidRange", "InvalidObjectState"},
        .answer = S3Call::Answer::kObject,
        .accept = [&](const HttpResponse& response, const std::string& /*error*/) { object = response; }});
-  // An object that another program has put in its place has an ETag that fits, but not our note.
+  // An object that another program has put in its place lacks our note.
   const std::string note = object.header(kDigestHeader);
-  const std::string name = ":" + uri_encode(key, "/");
-  if (!note.ends_with(name)) co_return std::nullopt;
   const std::string range = object.header("content-range");
   const uint64_t size = std::strtoull(range.c_str() + (range.find('/') + 1), nullptr, 10);
+  if (size < 2 || object.body.size() != 1) co_return std::nullopt;
+  const std::string ending = fmt::format(":{:02x}:{}", object.body.view().front(), uri_encode(key, "/"));
+  if (!note.ends_with(ending)) co_return std::nullopt;
 
   bool is_sound = false;
   S3Call copy{.method = "PUT",
@@ -147,16 +148,16 @@ Task<std::optional<uint64_t>> S3Store::verify_by_copy(std::string key, std::stri
               .expected_errors = {"NoSuchKey", "NoSuchUpload"}};
   copy.headers["x-amz-copy-source"] =
       fmt::format("/{}/{}", session_->bucket(), uri_encode(session_->prefix() + key, "/"));
-  // Without a range, some stores repeat a checksum that they have on record. S3 takes none of a small object.
-  if (size > 5 * kMiB) copy.headers["x-amz-copy-source-range"] = fmt::format("bytes=0-{}", size - 1);
+  copy.headers["x-amz-copy-source-range"] = fmt::format("bytes=0-{}", size - 2);
   copy.accept = [&](const HttpResponse& response, const std::string& error) {
     if (!error.empty()) return;
     pugi::xml_document document;
     const pugi::xml_node part = parse_xml(document, response, "CopyPartResult");
     const std::string etag = unquoted(part.child_value("ETag"));
     const std::string sha256 = part.child_value("ChecksumSHA256");
-    is_sound = sha256.empty() ? !etag.empty() && etag == unquoted(object.header("etag"))
-                              : note == sha256_in_hex(sha256) + name;
+    if (sha256.empty()) session_->note_md5_from_now_on();
+    is_sound = sha256.empty() ? !etag.empty() && note.ends_with(":" + etag + ending)
+                              : note.starts_with(sha256_in_hex(sha256) + ":");
   };
   co_await session_->call(std::move(copy));
   co_return is_sound ? std::optional(size) : std::nullopt;

@@ -259,10 +259,14 @@ Task<> S3Store::Session::call(S3Call call) {
   Semaphore::Permit room;
   if (!call.body.empty()) room = co_await upload_bytes_.at(lane).acquire(size_of(call.body));
   const auto slot = co_await lanes_.at(lane).acquire();
-  call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
   if (call.is_new_version && call.answer == S3Call::Answer::kStored) {
+    const UploadDigests digests = co_await upload_digests_of(call.body, notes_md5_);
+    call.headers["x-amz-content-sha256"] = digests.sha256;
     call.headers[kDigestHeader] =
-        call.headers["x-amz-content-sha256"] + ":" + uri_encode(call.key.substr(prefix_.size()), "/");
+        fmt::format("{}:{}:{}:{}", digests.front_sha256, digests.front_md5, digests.last_byte,
+                    uri_encode(call.key.substr(prefix_.size()), "/"));
+  } else {
+    call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
   }
   std::optional<Instant> deadline;
   unsigned stalls = 0;

@@ -35,7 +35,7 @@ struct S3Call {
 // The kind of Error for one of S3's error codes. kUnavailable is worth a retry.
 ErrorCode classify_s3_error(int status, std::string_view code);
 
-// Each plain upload notes its SHA-256 and its key here, for verify_in_place().
+// Each plain upload notes FRONT_SHA256:FRONT_MD5:LAST_BYTE:KEY here, for verify_in_place().
 constexpr const char* kDigestHeader = "x-amz-meta-varve";
 
 // As S3 spells them. A date is rounded up to a second.
@@ -56,6 +56,7 @@ class S3Store::Session {
   const std::string& region() const { return options_.region; }
   const std::string& bucket() const { return bucket_; }
   bool may_verify_in_place() const { return options_.verify_in_place; }
+  void note_md5_from_now_on() { notes_md5_ = true; }
   Duration lock_period() const { return options_.lock; }
   Timestamp time() const { return runtime().wall_time() + clock_error_; }
   const std::optional<StoreDate>& last_date() const { return last_date_; }
@@ -82,6 +83,7 @@ class S3Store::Session {
   RetryBudget budget_;
   Duration clock_error_{};  // The store's clock less ours, once it has refused ours.
   bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.
+  bool notes_md5_ = false;  // The store answers a copy with no SHA-256.
   bool may_ask_before_sending_ = true;  // Some proxies refuse "Expect: 100-continue".
   uint64_t requests_ = 0;
   std::optional<StoreDate> last_date_;

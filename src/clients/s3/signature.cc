@@ -20,6 +20,8 @@ class Digest {
  public:
   explicit Digest(const EVP_MD* algorithm) { EVP_DigestInit(context_.get(), algorithm); }
 
+  Digest(const Digest& other) { EVP_MD_CTX_copy(context_.get(), other.context_.get()); }
+
   Digest& add(std::string_view part) {
     EVP_DigestUpdate(context_.get(), part.data(), part.size());
     return *this;
@@ -44,8 +46,7 @@ std::string hmac(std::string_view key, std::string_view message) {
   return code;
 }
 
-Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
-  Digest digest(algorithm);
+Task<> add_in_steps(Digest& digest, const Chain& content) {
   size_t piece = 0;
   size_t offset = 0;
   const auto step = [&] {
@@ -62,6 +63,11 @@ Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
   };
   if (size_of(content) <= kMostHashedOnLoop) step();
   while (piece < content.size()) co_await offload(Pool::kBrief, step);
+}
+
+Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
+  Digest digest(algorithm);
+  co_await add_in_steps(digest, content);
   co_return digest.finish();
 }
 
@@ -87,6 +93,22 @@ Task<std::string> sha256_of(const Chain& content) {
 
 Task<std::string> md5_of(const Chain& content) {
   co_return to_base64(co_await digest_of(content, EVP_md5()));
+}
+
+Task<UploadDigests> upload_digests_of(Chain content, bool with_md5) {
+  std::erase_if(content, [](const Bytes& part) { return part.empty(); });
+  Bytes last;
+  if (!content.empty()) {
+    last = content.back().slice(content.back().size() - 1);
+    content.back() = content.back().slice(0, content.back().size() - 1);
+  }
+  Digest front(EVP_sha256());
+  co_await add_in_steps(front, content);
+  UploadDigests digests{.sha256 = hex(Digest(front).add(last.text()).finish()),
+                        .front_sha256 = hex(front.finish()),
+                        .last_byte = hex(last.text())};
+  if (with_md5) digests.front_md5 = hex(co_await digest_of(content, EVP_md5()));
+  co_return digests;
 }
 
 void sign(HttpHeaders& headers, std::string_view method, std::string_view path, std::string_view query,

@@ -8,6 +8,7 @@
 #include "clients/net/role.h"
 #include "config/enrolment.h"
 #include "config/pki.h"
+#include "node/access/stored_revocations.h"
 
 namespace varve {
 namespace {
@@ -26,6 +27,14 @@ std::string id_of_name(const std::string& name) { return "name:" + name; }
 // `name` is the entry of its holder's name, or null.
 bool is_revoked_under(const Credential& listed, const Credential* name) {
   return listed.revoked || (listed.self_listed && name != nullptr && *listed.self_listed <= name->expires);
+}
+
+// `find` gives the entry with an id, or null.
+bool is_holder_revoked(const Identity& holder, const auto& find) {
+  const Credential* listed = find(holder.serial);
+  if (listed != nullptr && !listed->self_listed) return listed->revoked;
+  const Credential* name = find(id_of_name(holder.name));
+  return listed != nullptr ? is_revoked_under(*listed, name) : name != nullptr;
 }
 
 const Credential* find_in(const Credentials& all, std::string_view id) {
@@ -89,6 +98,10 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all) {
       serials.push_back(id);
   }
   return serials;
+}
+
+bool is_revoked_in(const Credentials& all, const Identity& holder) {
+  return is_holder_revoked(holder, [&](std::string_view id) { return find_in(all, id); });
 }
 
 CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
@@ -165,8 +178,7 @@ bool CredentialList::is_revoked(const Credential& listed) const {
 }
 
 bool CredentialList::is_revoked(const Identity& holder) const {
-  const Credential* listed = find(holder.serial);
-  return listed != nullptr ? is_revoked(*listed) : find(id_of_name(holder.name)) != nullptr;
+  return is_holder_revoked(holder, [this](std::string_view id) { return find(id); });
 }
 
 bool CredentialList::is_shut_out(const Identity& peer) const {

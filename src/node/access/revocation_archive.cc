@@ -7,6 +7,7 @@
 
 #include "clients/s3/object_refused.h"
 #include "node/access/credential_list.h"
+#include "node/access/stored_revocations.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -55,14 +56,17 @@ RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket b
   tasks_.spawn(repeat("keeping the revocations in the bucket", 1s, [this] { return keep_exchanging(); }));
 }
 
-std::string RevocationArchive::folder() const {
+std::string revocations_folder(const std::string& authority) {
   constexpr std::string_view kPrefix = "revocations/";
-  return fmt::format("{}{}/", kPrefix, authority_);
+  return fmt::format("{}{}/", kPrefix, authority);
 }
 
-std::string RevocationArchive::key_of(uint64_t number) const {
-  return fmt::format("{}{:016x}", folder(), number);
+std::string revocations_key(const std::string& authority, uint64_t number) {
+  return fmt::format("{}{:016x}", revocations_folder(authority), number);
 }
+
+std::string RevocationArchive::folder() const { return revocations_folder(authority_); }
+std::string RevocationArchive::key_of(uint64_t number) const { return revocations_key(authority_, number); }
 
 Task<> RevocationArchive::keep_exchanging() {
   co_await exchange();
