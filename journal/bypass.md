@@ -43,6 +43,14 @@ The second was to number the bypasses, and let a volume's own report end its hol
 
 By reading, `Protection::join` had an old hole: a `gap` volume that went alone during its first vouch, with journals over 65% full, went on vouching before it had lapsed. It now lapses first. No test shows the old behaviour.
 
+## What no design could tell
+
+**A bypass that is not reported.** Take a `slow` group on one host. In one history the host dies at noon. In the other it is cut off at noon, and bypassed. The cluster and the store get the same messages in both, so they answer alike for one o'clock.
+A dead host must cost no moment, so that is served. A warning would be on every dead host's moments too, and a bypass cannot ask first, since it is for a cluster that cannot be reached. What is served is a state that the group had. This is a limit.
+
+**A bypass after a state directory went back** stays a bug: `KnownIssue.AHostThatWentBackIsBypassedBesideANewcomer`. The host has just what it would have after a crash, and the cluster sees a dead host, so neither can tell.
+But a design could avoid it, at a price: refuse every bypass at a start, or give the right only to groups that may never gain a host.
+
 ## Checks
 
 `models/bypass.pml` has 889,879 states with two bypasses, and finds its five planted bugs. The simulator draws bypasses in about a fifth of its seeds, but not together with meddling or wild clocks.

@@ -34,3 +34,25 @@ A terabyte of other data in pages of 8 KiB is 134 million of them, so one restor
 | Trust no match in a pack that differs almost everywhere | Chosen. It covers a disk of other data, and all that was written since an old disk's time, which lies in new packs. It fetches at most a sixteenth more |
 
 What is left is a lone change among pieces that are the same, which is missed once in four billion such changes. `--full` avoids even that.
+
+### The odds for a whole restore
+
+"Once in four billion" is for one change, and a restore has many. The rule above drops a pack's matches only if over 94% of it differs, so every change in any other pack takes that chance.
+
+| Changed blocks of 4 KiB, among others that are the same | A restore keeps a wrong one |
+| --- | --- |
+| 100 MB, as a lost site's unshipped writes | 1 in 180,000 |
+| 10 GB, as in taking 1% of a terabyte back | 1 in 1,800 |
+| 100 GB | 1 in 180 |
+
+A download is checked by a tag of 128 bits before its checksum, so a full restore takes no such chance. A splitter's comparison has the same 32 bits.
+
+Nothing longer is stored about the hosts' bytes: the tags are of what was compressed and encrypted, and hooks are samples. But a piece with block sums has two checksums, and we used only one.
+
+| Case | Now |
+| --- | --- |
+| A page of up to 16 KiB matches, in a pack that differs elsewhere | Its blocks must match too, which makes 64 bits. It costs that pack's sums, and a second read of those pages |
+| A longer piece differs, and all its blocks match | It is fetched. Before, we kept a piece that we knew to differ |
+| A block matches by chance beside one that differs, or has only one checksum | Open: `KnownIssue.AChanceMatchBesideAChangedBlockIsKept`. So the table still holds for a volume's first copy, whose pieces are long |
+
+That is no limit of every design. Checking each whole piece again after its blocks are written would close most of it, and a second `restore --onto` now does just that. Longer sums would close the rest, for new history.

@@ -35,6 +35,11 @@ constexpr uint32_t kMatched = uint32_t{1} << 31;
 bool has_matched(const Extent& extent) { return (extent.skip & kMatched) != 0; }
 bool is_whole(const Extent& extent) { return extent.length == extent.piece.length; }
 
+// It is fetched whole if it differs, so its blocks' sums can be a second check of a match.
+bool is_page(const Extent& extent) {
+  return is_whole(extent) && extent.length > kSumBlock && extent.length <= kLongestPage;
+}
+
 Extent part_of(const Extent& extent, uint64_t from, uint64_t to) {
   return extent.cut_to(range_of(extent.volume, from, to));
 }
@@ -150,8 +155,10 @@ class Comparison {
 
   Task<std::shared_ptr<const BlockSums>> sums_for(const Extents& extents) {
     const PackId pack = extents.front().piece.pack;
+    const bool has_use = !std::ranges::all_of(extents, has_matched) ||
+                         (differing_bytes_[pack] > 0 && std::ranges::any_of(extents, is_page));
     try {
-      if (pack != kJournalPack && !std::ranges::all_of(extents, has_matched))
+      if (pack != kJournalPack && has_use)
         co_return co_await moment_.source().archive().packs.block_sums(pack);
     } catch (const PackError& error) {
       spdlog::debug("left to the read that follows: {}", error.what());
@@ -166,13 +173,19 @@ class Comparison {
     uint64_t other = differing_bytes_[extents.front().piece.pack];
     std::vector<Cell> cells;
     Extents differing;
+    std::vector<std::pair<size_t, size_t>>
+        changed;  // The first cell, and the count, of each piece that differs.
     for (Extent& extent : extents) {
+      const std::span<const uint32_t> blocks = sums->find({extent.piece.offset, extent.piece.length});
       if (has_matched(extent)) {
         extent.skip -= kMatched;
-        same += extent.length;
-        continue;
+        if (!is_page(extent) || blocks.empty()) {
+          same += extent.length;
+          continue;
+        }
+      } else if (is_whole(extent)) {
+        changed.emplace_back(cells.size(), blocks.size());
       }
-      const std::span<const uint32_t> blocks = sums->find({extent.piece.offset, extent.piece.length});
       for (uint64_t skip = extent.skip; skip < extent.skip + extent.length;) {
         const Range block = Range{skip / kSumBlock * kSumBlock, kSumBlock}.within({0, extent.piece.length});
         const Range there = block.within({extent.skip, extent.length});
@@ -187,6 +200,12 @@ class Comparison {
       }
     }
     co_await compare(cells);
+    // If a piece differs and none of its blocks does, one of those has matched by chance.
+    for (const auto& [first, count] : changed) {
+      const auto blocks = std::span(cells).subspan(first, count);
+      if (!std::ranges::all_of(blocks, &Cell::is_same)) continue;
+      for (Cell& block : blocks) block.is_same = false;
+    }
     for (const Cell& cell : cells) {
       (cell.is_same ? same : other) += cell.extent.length;
       if (!cell.is_same) append_joined(differing, cell.extent);

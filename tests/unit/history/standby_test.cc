@@ -3,6 +3,7 @@
 #include "history/standby/service.h"
 #include "node/collect/jobs.h"
 #include "reader.h"
+#include "world/known_issue.h"
 #include "world/sim_standby.h"
 
 namespace varve {
@@ -207,6 +208,73 @@ TEST(Standby, StaysBehindByItsDelayAndLetsGoWhenReleased) {
       co_await sleep_for(6min);
       EXPECT_TRUE(co_await sites.holds(released));
       EXPECT_EQ(service.groups().at("g").state, State::kReleased);
+    });
+  });
+}
+
+// Two contents that differ in their first bytes, and have one checksum.
+std::pair<Bytes, Bytes> twins(Estate& estate, size_t length) {
+  const Bytes base = unique_bytes(estate.world, length);
+  const auto numbered = [&](int number) { return with_text(base, 0, fmt::format("{:08}", number)); };
+  std::map<uint32_t, int> seen;
+  for (int number = 0;; ++number) {
+    const auto [earlier, is_new] = seen.emplace(piece_checksum(numbered(number).view()), number);
+    if (!is_new) return {numbered(earlier->second), numbered(number)};
+  }
+}
+
+// The old disk has a twin of the volume's first block.
+void compare_with_a_twin_block(bool has_changed_neighbour) {
+  simulate([=](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    const auto [right, wrong] = twins(estate, 4 * kKiB);
+    sites.host.primary->tamper(make_write(0, right));
+    co_await sites.begin();
+    const Bytes old = with_text(sites.host.primary->content(), 0, wrong.text());
+    co_await sites.folder.put("v.img", with_text(old, 5000, has_changed_neighbour ? "other" : ""));
+    co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current()) << "the twin stays";
+  });
+}
+
+TEST(Comparison, FetchesAPieceThatDiffersThoughAllItsBlocksMatch) { compare_with_a_twin_block(false); }
+
+TEST(KnownIssue, AChanceMatchBesideAChangedBlockIsKept) {
+  expect_known_issue("the twin stays", compare_with_a_twin_block);
+}
+
+TEST(Comparison, ChecksAMatchingPageByItsBlocksTooInAPackThatDiffers) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    const auto pages = twins(estate, 8 * kKiB);
+    co_await sites.begin();
+    co_await parallel_for(32, 32, [&](size_t page) {
+      return sites.host.make(
+          make_write(page * 64 * kKiB, page == 16 ? pages.first : unique_bytes(estate.world, 8 * kKiB)));
+    });
+    co_await estate.ship();
+    Bytes old = with_text(sites.host.primary->content(), kMiB, pages.second.text());
+    for (size_t page = 1; page < 32; page += 2) old = with_text(old, page * 64 * kKiB, "other");
+    co_await sites.folder.put("v.img", old);
+    EXPECT_LE((co_await sites.catch_up()).sum.moved_bytes, 17 * 8 * kKiB);
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(KnownIssue, AStandbyDoesNotNoticeRot) {
+  expect_known_issue("it is not noticed", [](bool rots) {
+    simulate([=](Estate& estate) -> Task<> {
+      Sites sites(estate);
+      co_await sites.begin();
+      co_await sites.catch_up();
+      for (const std::string& name : co_await sites.folder.disk.list()) {
+        const auto file = co_await sites.folder.disk.open(name);
+        const Chain rot = {Bytes(std::string("rotten"))};
+        if (rots && file->size() == kVolume) co_await file->write(100, rot);
+      }
+      const std::string refusal = co_await sites.refusal();
+      const bool is_current = co_await sites.is_current();
+      EXPECT_TRUE(is_current || refusal != "none") << "it is not noticed";
     });
   });
 }

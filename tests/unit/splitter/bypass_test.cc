@@ -1,5 +1,6 @@
 #include "protocol/access_messages.h"
 #include "unit/splitter/estate.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -203,6 +204,34 @@ TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
     co_await host.expect_mirrored();
     EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
     EXPECT_TRUE(co_await estate.restore(before) == content);
+  });
+}
+
+TEST(KnownIssue, AHostThatWentBackIsBypassedBesideANewcomer) {
+  expect_known_issue("the group tears", [](bool goes_back) {
+    const auto body = [=](Estate& estate) -> Task<> {
+      TestHost first(estate);
+      TestHost second(estate, kSize, "other");
+      second.volume_name = "w";
+      co_await first.protect();
+      co_await sleep_for(2s);
+      auto snapshot = first.state.take_copy();
+      co_await second.protect();
+      co_await sleep_for(2s);
+      first.power_cut();
+      if (goes_back) first.state.put_back(std::move(snapshot));
+      first.cut_off();
+      const Promise<> started;
+      Scope starting;
+      starting.spawn(deliver(first.start(), started));
+      co_await sleep_for(5s);
+      if (co_await bypass(first) == Outcome::kRefused) co_return;
+      co_await started.get();
+      co_await first.scribble(3);
+      co_await second.scribble(3);
+      EXPECT_EQ(co_await refusal_of_now(estate), ErrorCode::kInGap) << "the group tears";
+    };
+    simulate(body, {}, 1);
   });
 }
 
