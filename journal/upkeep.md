@@ -80,3 +80,6 @@ A version's key is claimed in etcd only once its content is fixed, so rewriting 
 
 At first it heard of no revocation, since it has no etcd. The nodes could tell it, but after a restart it would not know whom to believe. So it reads the bucket's copy of the list, before it listens.
 That is two small reads every 2 s, and a listing each minute. While the store is down it hears nothing, and can do nothing for a caller either.
+
+A model tester found two holes in the proof. A node with keys that only read passed it, and its failed uploads used up all seven versions of a pack in 100 s, after which rot there could not be healed.
+So the probe has it write too, and it gets two tries at a pack. And the proof outlived a restart onto another bucket, so a sound one was called damaged. Now a process works only once it has passed a probe itself.

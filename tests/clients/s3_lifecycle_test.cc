@@ -40,5 +40,15 @@ TEST_F(S3QuirksTest, KeysThatMayNotReadTheRulesGoByTheAnswerToAnUpload) {
   });
 }
 
+TEST_F(S3QuirksTest, AStoreWithoutLifecyclesHasNoHarmfulRule) {
+  run([&](S3Store& store) -> Task<> {
+    for (const Answer& refusal :
+         {error(404, "NoSuchLifecycle"), error(400, "UnsupportedOperation"), bare(403, ""), bare(501, "")}) {
+      script({refusal});
+      EXPECT_THAT(co_await store.harmful_lifecycle_rules(), testing::IsEmpty());
+    }
+  });
+}
+
 }  // namespace
 }  // namespace varve::scripted

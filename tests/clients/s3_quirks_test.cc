@@ -318,5 +318,21 @@ TEST_F(S3QuirksTest, IgnoresProxyVariables) {
   unsetenv("http_proxy");
 }
 
+TEST_F(S3QuirksTest, AStoreThatFailsOnlyCopiesIsNotAskedAgainAtOnce) {
+  options_.patience = 0s;
+  run([&](S3Store& store) -> Task<> {
+    const Answer created =
+        answer(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+    script({answer(200, "<ListMultipartUploadsResult/>"), created, bare(204, ""), created,
+            answer(206, "a", {{"Content-Range", "bytes 9-9/10"}, {"x-amz-meta-varve", "00::61:k"}}),
+            error(400, "CopiesAreOdd"), bare(204, "")});
+    const std::vector<std::string> keys = {"k"};
+    for (int twice = 0; twice < 2; ++twice) {
+      EXPECT_THAT(co_await store.verify_in_place(keys), testing::IsEmpty());
+      EXPECT_EQ(requests().size(), 7U);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace varve::scripted

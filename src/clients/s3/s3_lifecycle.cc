@@ -40,10 +40,7 @@ std::string harm_of(pugi::xml_node rule) {
 
 Task<std::vector<std::string>> S3Store::harmful_lifecycle_rules() {
   std::vector<std::string> rules;
-  const auto accept = [&](const HttpResponse& response, const std::string& error) {
-    // Keys that may not read the rules are still told when an upload will expire.
-    if (error == "AccessDenied" && !expiration_.empty())
-      rules.push_back(fmt::format("a lifecycle rule deletes objects: {:.300}", expiration_));
+  const auto accept = [&](const HttpResponse& response, const std::string& /*error*/) {
     pugi::xml_document document;
     document.load_buffer(response.body.data(), response.body.size());
     for (const pugi::xml_node rule : document.child("LifecycleConfiguration").children("Rule")) {
@@ -52,11 +49,16 @@ Task<std::vector<std::string>> S3Store::harmful_lifecycle_rules() {
         rules.push_back(fmt::format("the lifecycle rule '{:.255}' {}", rule.child_value("ID"), harm));
     }
   };
-  co_await session_->call(
-      {.query = {{"lifecycle", ""}},
-       .expected_errors = {"NoSuchLifecycleConfiguration", "AccessDenied", "NotImplemented",
-                           "MethodNotAllowed", "InvalidArgument", "InvalidRequest"},
-       .accept = accept});
+  try {
+    co_await session_->call({.query = {{"lifecycle", ""}},
+                             .expected_errors = {"NoSuchLifecycleConfiguration"},
+                             .accept = accept});
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) throw;
+    // Keys that may not read the rules are still told when an upload will expire.
+    if (!expiration_.empty())
+      rules.push_back(fmt::format("a lifecycle rule deletes objects: {:.300}", expiration_));
+  }
   co_return rules;
 }
 

@@ -16,6 +16,7 @@ constexpr const char* kScratchKey = "doctor/verify";  // Its uploads are never c
 constexpr size_t kCopiesAtOnce = 32;
 constexpr Duration kUploadIsLeftAfter = 30min;
 constexpr Duration kAskAgainAfter = 1h;
+constexpr Duration kCopyAgainAfter = 10min;
 
 S3Call abortion_of_upload(std::string key, std::string id) {
   return {.method = "DELETE",
@@ -168,6 +169,7 @@ Task<std::vector<ListedObject>> S3Store::verify_in_place(std::vector<std::string
   if (keys.empty() || !session_->may_verify_in_place() || now() < verifies_from_) co_return sound;
   const std::string scratch = session_->prefix() + kScratchKey;
   const bool with_sha256 = copies_with_sha256_;
+  bool fails_only_copies = false;  // A refusal that we do not know looks like a throttle.
   try {
     if (now() >= tidies_from_) {
       co_await abort_left_uploads();
@@ -185,11 +187,13 @@ Task<std::vector<ListedObject>> S3Store::verify_in_place(std::vector<std::string
                                   }),
                      copied);
     co_await session_->call(abortion_of_upload(scratch, upload));
+    fails_only_copies = true;
     co_await copied.get();
     co_return sound;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kFailed || !with_sha256) {
       spdlog::info("the store does not verify objects itself, so they are downloaded: {}", error.what());
+      if (fails_only_copies && sound.empty()) verifies_from_ = now() + kCopyAgainAfter;
       if (error.code() != ErrorCode::kUnavailable) verifies_from_ = now() + kAskAgainAfter;
       co_return sound;
     }

@@ -95,7 +95,8 @@ ErrorCode classify_s3_error(int status, std::string_view code) {
   if (is_one_of(code, {"NoSuchBucket", "BucketAlreadyExists", "InvalidBucketName", "InvalidArgument",
                        "InvalidRequest", "InvalidURI", "MalformedXML", "AuthorizationHeaderMalformed",
                        "IllegalLocationConstraintException", "EntityTooLarge", "KeyTooLongError",
-                       "NotImplemented"})) {
+                       "NotImplemented", "UnsupportedOperation"}) ||
+      status == 501) {
     return ErrorCode::kFailed;
   }
   // Stores throttle with a 400 under many names, so any 400 that is not known to be final is tried again.

@@ -18,6 +18,9 @@ constexpr size_t kMostResults = 100'000;
 constexpr size_t kMostToScrub = 100'000;
 constexpr size_t kScrubbedAtOnce = 16;
 
+// Each upload that fails takes one of a pack's few versions, and healing needs one too.
+constexpr uint32_t kTriesOfUpkeepNode = 2;
+
 }  // namespace
 
 PackQueue::PackQueue(const Collector::Parts& parts, Condemned& condemned, UpkeepClient& upkeep)
@@ -109,11 +112,15 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   bool is_sent = false;
   const auto attempt = [&]() -> Task<> {
     if (allotment.version > kMaxPackVersion) co_return;
+    const bool may_delegate = allotment.version <= job.version + kTriesOfUpkeepNode;
+    if (!may_delegate && job.needs_upkeep_node)
+      throw Error(ErrorCode::kFailed,
+                  "its uploads have failed, so it waits until it pays without the upkeep node");
     std::optional<Rewritten> made;
     Chain content;  // Empty if the upkeep node has it.
     co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
       if (part == 1) co_return co_await confirm_right_to_hollow(job);
-      made = co_await upkeep_.ask(RewriteRequest{job});
+      if (may_delegate) made = co_await upkeep_.ask(RewriteRequest{job});
       if (!made && !job.needs_upkeep_node)
         made = co_await rewrite_pack(parts_.bucket, job, rewrites_, content);
     });

@@ -22,7 +22,18 @@ constexpr Duration kProofLasts = 5min;
 constexpr Duration kLeastRest = 15s;
 constexpr int kRestForWastedTime = 10;
 
+std::string answer_key(const std::string& probe_key) { return probe_key + "-answer"; }
+
 }  // namespace
+
+// A node's proof may be of an earlier process, which had another config.
+template <class Request>
+void UpkeepNode::serve(std::function<Task<typename Request::Reply>(Request)> handler) {
+  server_.handle<Request>({Role::kNode}, [this, handler](const Identity&, Request request) {
+    if (!is_proven_) throw Error(ErrorCode::kFailed, "it has not yet shown that it uses the nodes' bucket");
+    return handler(std::move(request));
+  });
+}
 
 UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listener> listener)
     : store_(bucket.store),
@@ -30,34 +41,38 @@ UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listen
       memory_(kBytesInHand),
       threads_(kRewritesAtOnce),
       reading_(kReadersAtOnce) {
-  const Roles nodes = {Role::kNode};
-  server_.handle<UpkeepProbeRequest>(nodes, [this](Identity, UpkeepProbeRequest request) -> Task<bool> {
-    co_return request.key.empty() || (co_await read_label_at(bucket_, request.key)).has_value();
+  server_.handle<UpkeepProbeRequest>({Role::kNode}, [this](const Identity&, UpkeepProbeRequest request) {
+    return probe(std::move(request.key));
   });
-  server_.handle<RewriteRequest>(
-      nodes, [this](const Identity&, RewriteRequest request) { return rewrite(std::move(request.job)); });
-  server_.handle<StoreRewrittenRequest>(
-      nodes, [this](const Identity&, StoreRewrittenRequest request) { return store(request); });
-  server_.handle<TraceRequest>(nodes, [=, this](Identity, TraceRequest request) -> Task<Traced> {
+  serve<RewriteRequest>([this](RewriteRequest request) { return rewrite(std::move(request.job)); });
+  serve<StoreRewrittenRequest>([this](StoreRewrittenRequest request) { return store(request); });
+  serve<TraceRequest>([=, this](TraceRequest request) -> Task<Traced> {
     const auto room = co_await reading_.acquire();
     co_return co_await answer_trace(bucket_, read_memory, std::move(request));
   });
-  server_.handle<LastLookRequest>(nodes, [this](Identity, LastLookRequest request) -> Task<LastLook> {
+  serve<LastLookRequest>([this](LastLookRequest request) -> Task<LastLook> {
     const auto room = co_await reading_.acquire();
     if (std::exchange(collection_, request.collection) != request.collection)
       intact_ = std::make_shared<SoundPacks::Shared>();
     co_return co_await take_last_look(bucket_, request, intact_);
   });
-  server_.handle<VerifyPacksRequest>(
-      nodes, [this](Identity, VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
-        const auto room = co_await reading_.acquire();
-        co_return co_await answer_verify(bucket_, std::move(request));
-      });
+  serve<VerifyPacksRequest>([this](VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
+    const auto room = co_await reading_.acquire();
+    co_return co_await answer_verify(bucket_, std::move(request));
+  });
   tasks_.spawn(repeat("dropping unclaimed packs", kUnsentIsKept / 4, [this]() -> Task<> {
     std::erase_if(unsent_, [](const auto& entry) { return now() - entry.second.since > kUnsentIsKept; });
     co_return;
   }));
   server_.start(std::move(listener));
+}
+
+Task<bool> UpkeepNode::probe(std::string key) {
+  if (key.empty()) co_return true;
+  is_proven_ = (co_await read_label_at(bucket_, key)).has_value();
+  if (!is_proven_) co_return false;
+  co_await write_label_at(bucket_, answer_key(key), {});
+  co_return true;
 }
 
 Task<Rewritten> UpkeepNode::rewrite(HollowJob job) {
@@ -92,7 +107,7 @@ Task<bool> UpkeepClient::is_usable() {
     co_await write_label_at(bucket_, key, {});
     const Promise<bool> sees_it;
     co_await deliver(rpc_.call(address_, UpkeepProbeRequest{key}, kProbePatience), sees_it);
-    co_await bucket_.store.remove({key});
+    co_await bucket_.store.remove({key, answer_key(key)});
     if (!co_await sees_it.get())
       throw Error(ErrorCode::kFailed, "it uses another bucket: check its store.url");
     trouble_.clear();

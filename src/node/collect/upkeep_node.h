@@ -8,7 +8,8 @@
 
 namespace varve {
 
-// Whether it reads that object, and can open it. With no key, whether it is alive.
+// Whether it reads that object, and can open it. It then stores one beside it. With no key, whether it is
+// alive.
 struct UpkeepProbeRequest {
   static constexpr std::string_view kMethod = "upkeep.probe";
   using Reply = bool;
@@ -27,6 +28,9 @@ class UpkeepNode {
     Instant since;
   };
 
+  template <class Request>
+  void serve(std::function<Task<typename Request::Reply>(Request)> handler);
+  Task<bool> probe(std::string key);
   Task<Rewritten> rewrite(HollowJob job);
   Task<Done> store(StoreRewrittenRequest request);
 
@@ -38,6 +42,7 @@ class UpkeepNode {
   std::map<std::pair<PackId, uint64_t>, Unsent> unsent_;  // With its checksum.
   std::optional<uint64_t> collection_;                    // Of the last look.
   std::shared_ptr<SoundPacks::Shared> intact_;
+  bool is_proven_ = false;
   RpcServer server_;
   Scope tasks_;
 };

@@ -1,4 +1,6 @@
 // What upkeep downloads, what it rewrites at which prices, and the node beside the bucket.
+#include <gmock/gmock.h>
+
 #include "node/collect/economy.h"
 #include "node/collect/hollow.h"
 #include "node/collect/last_look.h"
@@ -160,6 +162,11 @@ class UpkeepMachine {
     process.resume();
   }
 
+  void restart(Site& site, sim::SimStore& store) {
+    kill();
+    process.enter([&] { life_.spawn(live(site, store)); });
+  }
+
   sim::Process& process;
 
  private:
@@ -174,7 +181,7 @@ class UpkeepMachine {
 };
 
 TEST(UpkeepNode, RewritesForTheNodesOnlyWhileItAnswersFromTheirBucket) {
-  for (const std::string_view state : {"well", "dead", "paused", "on a copy"}) {
+  for (const std::string_view state : {"well", "dead", "paused", "on a copy", "read-only"}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
       SCOPED_TRACE(state);
       sim::SimStore copy(world);
@@ -185,6 +192,8 @@ TEST(UpkeepNode, RewritesForTheNodesOnlyWhileItAnswersFromTheirBucket) {
       if (state == "dead") upkeep.kill();
       if (state == "paused") upkeep.process.pause();
       site.hook = [&](Request request) -> Task<> {
+        if (state == "read-only" && request.node == "upkeep" && request.what.starts_with("put doctor/"))
+          throw Error(ErrorCode::kDenied, "AccessDenied");
         if (puts_a_version(request)) EXPECT_EQ(request.node == "upkeep", state == "well");
         if (request.what.starts_with("remove")) EXPECT_NE(request.node, "upkeep");
         co_return;
@@ -197,6 +206,48 @@ TEST(UpkeepNode, RewritesForTheNodesOnlyWhileItAnswersFromTheirBucket) {
       co_await site.expect_exact(point);
     });
   }
+}
+
+TEST(UpkeepNode, ThatCannotStorePacksDoesNotUseUpTheirVersions) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const UpkeepMachine upkeep(site, store, world);
+    co_await site.restart_each();
+    const KnownPoint point = co_await make_sparse_packs(site);
+    std::set<char> versions;
+    site.hook = [&](Request request) -> Task<> {
+      if (request.node != "upkeep" || !puts_a_version(request)) co_return;
+      versions.insert(request.what.back());
+      throw Error(ErrorCode::kDenied, "AccessDenied");
+    };
+    for (uint32_t round = 0; round <= kMaxPackVersion; ++round) {
+      co_await failure_of(site.collect());
+      co_await sleep_for(1min);
+    }
+    site.hook = {};
+    EXPECT_THAT(versions, testing::AllOf(testing::Contains('1'), testing::Each(testing::Le('2'))));
+    EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 12 / 10);
+    co_await site.expect_exact(point);
+  });
+}
+
+TEST(UpkeepNode, ThatRestartsOnAnotherBucketLosesItsProof) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    sim::SimStore other(world);
+    UpkeepMachine upkeep(site, store, world);
+    const auto network = site.network.attach({Role::kNode, "asker"});
+    const auto ours = store.attach("asker");
+    RpcClient rpc(*network);
+    UpkeepClient client(rpc, {*ours, site.key}, site.upkeep_node);
+    co_await sleep_for(1s);
+    EXPECT_TRUE(co_await client.is_usable());
+    upkeep.restart(site, other);
+    co_await sleep_for(10s);
+    EXPECT_FALSE(co_await client.ask(VerifyPacksRequest{ObjectSet().encode()}));
+    EXPECT_THAT(client.trouble(), testing::HasSubstr("not yet shown"));
+    co_await sleep_for(1min);
+    EXPECT_FALSE(co_await client.is_usable());
+    EXPECT_THAT(client.trouble(), testing::HasSubstr("another bucket"));
+  });
 }
 
 // Its upload is held up while the nodes go on without it, or while another cluster adopts the bucket.
