@@ -99,23 +99,33 @@ Task<std::map<PackId, std::set<PackId>>> find_leaners(FrameSource& frames, std::
   co_return leaners;
 }
 
-// Changes the version of the blamed pack, or else of the nearest that lean on it and have another.
-Task<bool> choose_others(ChosenVersions& store, FrameSource& failed, std::span<const PiecePart> parts,
-                         PackId blamed) {
-  auto leaners = co_await find_leaners(failed, parts, blamed);
-  std::set<PackId> seen{blamed};
+// Changes the version of `first`, or else of the nearest packs by `links` that have another.
+Task<bool> choose_nearest(ChosenVersions& store, PackId first, std::map<PackId, std::set<PackId>> links) {
+  std::set<PackId> seen{first};
   bool has_changed = false;
-  for (std::vector<PackId> level{blamed}; !level.empty() && !has_changed;) {
+  for (std::vector<PackId> level{first}; !level.empty() && !has_changed;) {
     co_await parallel_for(level.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
       if (co_await store.choose_next(level[index])) has_changed = true;
     });
-    for (const PackId base : std::exchange(level, {})) {
-      for (const PackId pack : leaners[base]) {
+    for (const PackId tried : std::exchange(level, {})) {
+      for (const PackId pack : links[tried]) {
         if (seen.insert(pack).second) level.push_back(pack);
       }
     }
   }
   co_return has_changed;
+}
+
+// The blamed pack and those that lean on it come first. But a wrong checksum blames the piece's own pack,
+// though any base may have given the wrong bytes.
+Task<bool> choose_others(ChosenVersions& store, FrameSource& failed, std::span<const PiecePart> parts,
+                         PackId blamed) {
+  if (co_await choose_nearest(store, blamed, co_await find_leaners(failed, parts, blamed))) co_return true;
+  std::map<PackId, std::set<PackId>> bases;
+  for (const auto& [base, leaners] : co_await find_leaners(failed, parts, kLostPack)) {
+    for (const PackId pack : leaners) bases[pack].insert(base);
+  }
+  co_return co_await choose_nearest(store, blamed, std::move(bases));
 }
 
 }  // namespace
