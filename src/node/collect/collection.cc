@@ -125,6 +125,9 @@ Task<Roots> Collection::current_roots() {
 
 Task<> Collection::examine() {
   if (settings_.kind == kRoutine || settings_.kind == kOrdered) co_await dispatcher_.hear_news();
+  // A pack that is being hollowed cannot be planned for, and a whole further round costs more than this wait.
+  if (settings_.kind == kOrdered && dispatcher_.pending().size() > 0)
+    co_await dispatcher_.wait_until_hollowed();
   co_await reenter(dispatcher_.outdated());
   const CandidateRules rules{
       .is_open =
