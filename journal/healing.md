@@ -176,3 +176,9 @@ What is left:
 - What reads only directories, or borrows bases for new deltas, still takes version 0.
 
 If the healed version is shorter, `gc` keeps both, and advised deleting it. It may be the only readable one, so the advice is now to move one aside and check.
+
+## A base that came back
+
+Seed 747 at `afd72f6f` ended with a check that found damage. Two packs had been away, and were rebuilt, and one was then hollowed. When the old objects returned, a piece of a third pack failed its checksum.
+By reading, it copied from a returned version, which leant on the hollowed bytes. Nothing was lost, but the reader tried other versions only of the blamed pack and of those above it.
+It now tries the bases too (`PackReaderTest.TriesOtherVersionsOfABaseThatGivesWrongBytes`), and that seed passes.

@@ -49,3 +49,6 @@ An independent check at `66565bc5` also gave up on a `gc` after 200 s, on a very
 
 That wait is gone where the store can copy into a part: [two copies into one upload](../upkeep.md#letting-the-store-read) prove what the listing did. Not waiting for the deletion was simpler, but `gc` would then return before the space was free.
 `InPlace.ACollectionWaitsForNoListing` has listings that are an hour late, and `test_collection_runs_by_itself...` is back to its 60 s. A store with late listings and no such copies still waits.
+
+On such a store, two more seeds ran out of their two minutes. An ordered collection that met packs in the midst of hollowing ran a whole second round. It now lets them end first, which mended one of the two.
+Seed 180 at `afd72f6f` still fails: its order waits 48 s for a routine collection, 30 s for that one's listing, and 30 s for its own. Taking the turn from a routine collection would mend that, but could starve scrubbing and healing, and was not built.

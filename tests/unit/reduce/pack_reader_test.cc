@@ -258,6 +258,21 @@ TEST_F(PackReaderTest, TriesOtherVersionsOfPacksWhoseBasesAreGone) {
   });
 }
 
+TEST_F(PackReaderTest, TriesOtherVersionsOfABaseThatGivesWrongBytes) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    Content content = noise(300'000, 1);
+    const NewPack base = (co_await ship(*node, {write_at(0, content)})).packs[0];
+    for (size_t at = 0; at < content.size(); at += 1000) content[at] ^= 1;
+    const Shipped delta = co_await ship(*node, {write_at(0, content)});
+    // Readers take version 0 first. It reads as zeros, as it would if its own base had been hollowed.
+    store_as_literals(bucket_, key_, base.id, Content(content.size()), {content.size()});
+    bucket_.objects()[pack_key(base.id)] =
+        std::exchange(bucket_.objects().at(pack_key(base.id, 1)), flatten(base.content));
+    co_await expect_exact(delta);
+  });
+}
+
 TEST_F(PackReaderTest, TriesEachVersionOfADamagedPack) {
   world_.run([&]() -> Task<> {
     const auto node = start_node(nullptr);
