@@ -46,7 +46,8 @@ By reading, `Protection::join` had an old hole: a `gap` volume that went alone d
 ## What no design could tell
 
 **A bypass that is not reported.** Take a `slow` group on one host. In one history the host dies at noon. In the other it is cut off at noon, and bypassed. The cluster and the store get the same messages in both, so they answer alike for one o'clock.
-A dead host must cost no moment, so that is served. A warning would be on every dead host's moments too, and a bypass cannot ask first, since it is for a cluster that cannot be reached. What is served is a state that the group had. This is a limit.
+A dead host must cost no moment, so that is served. A warning would be on every dead host's moments too, and a bypass cannot ask first, since it is for a cluster that cannot be reached. What is served is a state that the group had.
+A second model checked this. The cluster cannot tell, but a design could avoid it as below: give the right only to groups that accept a warning on a silent host's moments. So it stays [a known issue](../docs/known-issues.md#wrong-answers).
 
 **A bypass after a state directory went back** stays a bug: `KnownIssue.AHostThatWentBackIsBypassedBesideANewcomer`. The host has just what it would have after a crash, and the cluster sees a dead host, so neither can tell.
 But a design could avoid it, at a price: refuse every bypass at a start, or give the right only to groups that may never gain a host.

@@ -306,7 +306,7 @@ A model that had written none of them read the changes to existing tests and jud
 
 ## After the standby, the bypass, fills and upkeep
 
-A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `15d6c0fd`. It ran none of them.
+A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `9136fce9`. It ran none of them.
 
 | Weaker, and may hide a fault | Verdict | The mend |
 | --- | --- | --- |
@@ -328,6 +328,7 @@ A model that had written none of them read the changes to existing tests and jud
 | --- | --- |
 | `serve --fill` is gone from three system tests, with `page_sums_test.cc`, the overlay's log and one known-issue case | Kills in a fill, a disk that is in use and a stale disk afterwards are all tried with `protect --fill` |
 | The estate of `plan` now fits its link | A narrower link, and a smaller budget, must each still fail |
+| `VerifiesInPlaceOnlyWhatAPlainUploadHasStored` makes one copy first | A client learns the store's digest from that, and downloads what it had uploaded before. The assertions are the same |
 | Two refusals say that a disk is empty or half filled, where they said stale; `wait --checked` fails after a failed check | The same refusals, and the last is stricter |
 | Two tests of `plan` expect a smaller table of marks | The same sums, and 1 TB of flash must now fit in 8 GB |
 
@@ -339,6 +340,6 @@ A model that had written none of them read the changes to existing tests and jud
 | `Doubt.AGapThatOnlyTheLeaderKnowsOf...` parks a commit first | Its premise was a race, and is still asserted |
 | `Bypass.StartsACrashedHost...` restores a moment 2 s after the crash | Stricter: it took whichever moment was left before the gap |
 | Two tests of dead clients have twelve clients, and large writes; `test_collection_runs_by_itself...` is back to 60 s | Stricter. The last relies on the part copies that the lab's store has gained |
-| `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. No simulated store gives a false checksum |
+| `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. So is the lab's store, which now answers a whole object's copy from its records |
 | The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse, but that a thin link counts as a cut beside a wrong clock. A standby's disks are judged as a restore |
 | `collector-bench` turns thinning's last look off | Its store never ends such a read. So its figures leave that cost out |
