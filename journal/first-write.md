@@ -61,11 +61,15 @@ So most of it is the comparison itself, which reads the data of a partly overwri
 | A file with 64 MiB of written zeros before its data passed for empty, and was overwritten | All of a file's data is read |
 | A half-filled disk that was emptied in place kept its map, and was served with zeros. So was a filled one, whose `--from` counted as used | Both are refused. We had treated them as any other outside change, with a gap and a pin |
 | `wait --checked` passed after a failed check | It exits with 4 |
+| A device was only sampled, so data past 64 MiB was overwritten | All of it is read first, so the start on a device grows with its size. Reading each range just before it is filled would keep the quick start. But the application would already have written on the wrong disk, and after a crash an unacknowledged write would look like another's data |
+| `status` did not show a failed check, and nothing told of a gap over a fill's point | Work that ends badly keeps its pin, and is the splitter's trouble until that is unpinned. So the warning outlasts restarts and can be dismissed, with nothing new stored |
+| A half-filled disk was served from a new state directory once its volume was retired | The fill's pin refuses it. [Not for a clone](bugs/retired-half-clone-is-served.md) |
 
 ## What is left
 
 - A map whose last entry has rotted looks like one that a power cut tore. If the note is older than that entry too, the fill overwrites one acknowledged write. History has it, and the comparison after the crash opens a gap and pins the moment before.
-- With an empty state directory, nothing knows a copy of a half-filled disk, nor the disk itself once its volume has been retired.
+- With an empty state directory, nothing knows a copy of a half-filled disk, nor the disk itself once its volume has been retired, if it is a clone or its pin is gone.
+- A gap that is found over a point after its fill has ended is not reported for the filled disk.
 - After a site's power cut, a recheck reads what each write replaces. During a fill such a write then waits for the store.
 - A clone has no point until its first copy ends.
 - A fill needs a cluster. After losing a site, `adopt` comes first.

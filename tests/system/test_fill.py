@@ -5,12 +5,13 @@ import random
 import shutil
 import time
 from contextlib import ExitStack, suppress
+from subprocess import TimeoutExpired
 
 import nbd
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import KiB, MiB, run, wait_until
+from lab.harness.programs import VARVE, KiB, MiB, run, wait_until
 
 SIZE = 24 * MiB
 SLOW, FAST = "1MB/s", "400MB/s"
@@ -49,6 +50,23 @@ def is_filling(lab, group="g"):
 
 def pins(lab):
     return [each["name"] for each in lab.json("bookmark", "list", "g") if each["pinned"]]
+
+
+def trouble(lab):
+    return "".join(str(each) for each in lab.json("status")["attention"] if each["cause"] == "host-trouble")
+
+
+def see_to_trouble(lab, host, words):
+    """`status` has those words, through a restart, until the bookmark that it names is unpinned."""
+    wait_until(lambda: words in trouble(lab), "status to show it")
+    host.stop()
+    wait_until(lambda: not trouble(lab), "the stop to be known")
+    host.start()
+    wait_until(lambda: words in trouble(lab), "status to show it again")
+    lab.varve("bookmark", "unpin", *trouble(lab).split("bookmark unpin ")[1].split("`")[0].split())
+    host.stop()  # A running one asks only twice a minute.
+    host.start()
+    wait_until(lambda: len(lab.json("bookmark", "list", "g")) == 1 and not trouble(lab), "both to go")
 
 
 def refusal(lab, host, *command):
@@ -153,6 +171,32 @@ def test_a_disk_that_was_emptied_or_copied_is_never_served(lab, end):
     assert image(lab, "g@latest") == content
 
 
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="retired-half-clone-is-served")
+
+
+@pytest.mark.parametrize("group", ["g", pytest.param("copy", marks=FORGOTTEN)])
+def test_half_a_fill_is_refused_after_its_volume_is_retired(lab, group):
+    lose_a_volume(lab)
+    lab.create_group("copy")
+    lab.set_store(bandwidth=SLOW)
+    state = lab.fresh_path("host")
+    host = lab.protect(f"{group}/v", holds="g@b", fill=True, state=state, wait=False)
+    host.client(f"{group}/v").pwrite(b"mine", 9 * MiB)
+    host.stop()
+    assert is_filling(lab, group)
+    lab.set_store(bandwidth=FAST)
+    lab.varve("volume", "retire", f"{group}/v", "--yes")
+    shutil.rmtree(state)
+    host.command = [word for word in host.command if word not in ("--from", "g@b", "--fill")]
+    said = run(*host.command, expect=2, timeout=120 if group == "g" else 10, **host.options).stderr
+    assert "half filled" in said
+    lab.varve(*said.split("`varve ")[1].split("`")[0].split())
+    lab.primary(f"{group}/v").write_bytes(whole := os.urandom(MiB))
+    host.start()
+    lab.wait(group, "protected")
+    assert image(lab, f"{group}@latest") == whole
+
+
 def test_a_read_waits_out_the_store_and_a_write_does_not(lab):
     content = lose_a_volume(lab)
     lab.set_store(bandwidth=SLOW)
@@ -204,10 +248,14 @@ def test_a_large_disk_is_checked_while_it_is_served(lab, is_wrong):
     assert len(group["gaps"]) == 1 and not group["unproven"] and not group["suspect"]
     assert image(lab, "g@latest") == content
     assert lab.status()["store"]["uploaded_bytes"] - uploaded < MiB
+    if is_wrong:
+        see_to_trouble(lab, host, "failed the check")
+    wait_until(lambda: pins(lab) == ["b"], "the pin to go")
+    assert not trouble(lab)
 
 
 @pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
-def test_a_device_is_filled_over_its_old_bytes_and_a_full_one_gives_no_wrong_read(lab, folder):
+def test_a_device_is_filled_only_if_all_is_empty_and_a_full_one_gives_no_wrong_read(lab, folder):
     content = lose_a_volume(lab, size=96 * MiB)
     (pool := folder / "pool").mkdir()
     with ExitStack() as stack:
@@ -219,6 +267,14 @@ def test_a_device_is_filled_over_its_old_bytes_and_a_full_one_gives_no_wrong_rea
         device = run("losetup", "--find", "--show", pool / "thin").stdout.strip()
         stack.callback(run, "losetup", "--detach", device)
         lab.primary("g/v").symlink_to(device)
+        protect = (VARVE, "protect", f"--state={lab.fresh_path('host')}", f"--listen=unix:{lab.sockets}/no")
+        protect += ("--from=g@b", "--fill", f"g/v={device}")
+        said = run(*protect, expect=2, timeout=60, env=lab.env_with(lab.host_config)).stderr
+        assert f"data near offset {70 * MiB}" in said
+        with open(device, "r+b") as disk:
+            assert os.pread(disk.fileno(), 18, 70 * MiB) == b"from its last user"
+            os.pwrite(disk.fileno(), bytes(18), 70 * MiB)
+            os.fsync(disk)
         host = lab.protect("g/v", holds="g@b", fill=True)
         stack.callback(host.kill)
         wait_until(lambda: "its fill cannot end" in host.log.read_text(), "the pool to run out", 180)
@@ -231,7 +287,7 @@ def test_a_device_is_filled_over_its_old_bytes_and_a_full_one_gives_no_wrong_rea
         assert (pool / "thin").read_bytes() == content == image(lab, "g@latest")
 
 
-def test_a_fill_is_finished_though_a_gap_is_found_over_its_moment(lab):
+def test_a_fill_is_finished_with_a_warning_if_a_gap_is_found_over_its_moment(lab):
     lab.create_group("g")
     lab.create_group("copy")
     lab.primary("g/v").write_bytes(content := bytearray(os.urandom(SIZE)))
@@ -256,6 +312,7 @@ def test_a_fill_is_finished_though_a_gap_is_found_over_its_moment(lab):
     host.start()
     lab.wait("copy", "filled")
     assert lab.primary("copy/v").read_bytes() == content == image(lab, "copy@latest")
+    see_to_trouble(lab, host, "found to be in a gap")
 
 
 def test_a_fill_goes_on_after_the_clocks_have_stepped_back_over_its_moment(lab):
@@ -268,6 +325,9 @@ def test_a_fill_goes_on_after_the_clocks_have_stepped_back_over_its_moment(lab):
     assert is_filling(lab)
     lab.set_store(bandwidth=FAST)
     step_to(0)
+    (moment,) = (each["time"] for each in lab.json("bookmark", "list", "g") if each["name"] != "b")
+    by_time = ("restore", f"g@{moment}", "--volume=none", "--to", lab.fresh_path("refused"))
+    wait_until(lambda: "stepped" in lab.varve(*by_time, expect=None).stderr, "its time to be refused", 120)
     lab.restart_nodes_with_one_clock()
     host.start()
     lab.wait("g", "filled")

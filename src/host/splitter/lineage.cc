@@ -2,6 +2,7 @@
 
 #include "base/util/units.h"
 #include "host/splitter/origin_start.h"
+#include "protocol/fill_messages.h"
 
 namespace varve::splitter {
 namespace {
@@ -46,6 +47,19 @@ Task<> refuse_an_emptied_disk(Replica& replica) {
   throw Error(ErrorCode::kUsage,
               "this disk looks empty, and this state directory has used that `--from` before\nNothing was "
               "changed. To fill it, name the point in another way, such as by a new bookmark");
+}
+
+// The log forgets a retired volume's unfilled disk. The fill's pin stays, but does not say which disk it was.
+Task<> refuse_a_retired_fill(Replica& replica, const VolumeView& view, Duration patience) {
+  if (view.id != VolumeId{} || view.retired_at == Timestamp{}) co_return;
+  const FindFillPinRequest request{replica.name.group, replica.name.text()};
+  const FillPin pin = co_await replica.host.cluster.call_any(request, patience);
+  if (!pin.bookmark) co_return;
+  throw Error(ErrorCode::kUsage,
+              "the volume was retired while its disk was half filled, and this may be that disk\nNothing was "
+              "changed. Start it with the fill's state directory. If this disk is whole, run `varve bookmark "
+              "unpin {} {}`",
+              replica.name.group, *pin.bookmark);
 }
 
 }  // namespace
@@ -108,6 +122,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   const bool is_claimed =
       fills || (has_claim && has_points(view) && co_await check_named_point(view, patience));
   if (!is_claimed) refuse_half_a_fill(replica_, view, is_present);
+  if (!is_claimed && !is_present && !is_served) co_await refuse_a_retired_fill(replica_, view, patience);
   if (!is_claimed && !is_vetted_ && named_point()) co_await refuse_an_emptied_disk(replica_);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {

@@ -7,26 +7,20 @@
 namespace varve::splitter {
 namespace {
 
-// A device does not tell its holes, so only this much of it is read. All of a file's data is.
-constexpr uint64_t kZerosRead = 64 * kMiB;
-
-Task<std::optional<uint64_t>> find_data(Primary& disk, std::vector<Range> ranges) {
-  uint64_t read = 0;
-  for (Range rest : ranges) {
-    for (rest = rest.within({0, disk.size()}); !rest.empty() && (disk.can_shrink() || read < kZerosRead);) {
-      const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
-      const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
-      if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
-      read += extent.is_hole ? 64 * kKiB : std::max(length, 64 * kKiB);
-      rest = Range::between(rest.offset + length, rest.end());
-    }
+// All but holes is read. A device tells none, so that takes as long as it is large.
+Task<std::optional<uint64_t>> find_data(Primary& disk) {
+  for (Range rest{0, disk.size()}; !rest.empty();) {
+    const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
+    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
+    if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
+    rest = Range::between(rest.offset + length, rest.end());
   }
   co_return std::nullopt;
 }
 
 // No option overrides this, since a service that is started again would carry it.
-Task<> require_empty(Replica& replica, const VolumeView& view, std::vector<Range> ranges) {
-  const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw(), std::move(ranges));
+Task<> require_empty(Replica& replica, const VolumeView& view) {
+  const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw());
   if (!offset) co_return;
   const uint64_t lineage = replica.ledger.note().lineage;
   if (lineage != 0 && lineage == view.state.lineage && !replica.origin.has_lost_map()) {
@@ -104,10 +98,10 @@ Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, D
   const auto older = replica.host.older_fills.find(replica.name.text());
   const bool is_older = older != replica.host.older_fills.end();
   if (!is_older) {
-    std::vector<Range> samples = sampled_pages(disk.size());
-    samples.push_back({disk.size() - std::min(disk.size(), kMiB), kMiB});  // Some labels lie at the end.
-    co_await require_empty(replica, view, std::move(samples));
-    co_await require_empty(replica, view, std::vector(1, Range{0, disk.size()}));
+    if (!disk.can_shrink())
+      spdlog::info("{}: reading all {} of its device, to see that it is empty", replica.name.text(),
+                   format_size(disk.size()));
+    co_await require_empty(replica, view);
   }
   // Its ranges are out of date once the volume has been written under this release.
   if (is_older && (older->second.group != view.group.id ||
@@ -129,12 +123,6 @@ Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, D
                 error.what());
   }
   const auto prepare = [&]() -> Task<> {
-    // A disk that was filled from this point, and whose state directory is lost, has the writes since.
-    if (!is_older && is_own_history(origin, view) && disk.size() > 0) {
-      const ChangedRanges changed =
-          co_await list_changes(replica, view, origin.position, {0, disk.size()}, patience);
-      co_await require_empty(replica, view, changed.ranges);
-    }
     if (disk.size() == origin.size || (disk.size() > origin.size && !disk.can_shrink())) co_return;
     if (is_older || !disk.can_shrink())
       throw Error(ErrorCode::kUsage, "it has {} bytes, and the volume had {}", disk.size(), origin.size);

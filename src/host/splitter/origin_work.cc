@@ -60,7 +60,11 @@ Task<> OriginWork::run() {
       co_await finish();
       co_return replica_.note_trouble(Trouble::kFill, "");
     } catch (const Error& error) {
-      spdlog::warn("{}: {}; trying again", replica_.name.text(), error.what());
+      if (disk_.stage() == OriginStage::kEnded && error.code() == ErrorCode::kInGap) {
+        replica_.note_trouble(Trouble::kFill, error.what());  // Its pin is kept for an operator.
+      } else {
+        spdlog::warn("{}: {}; trying again", replica_.name.text(), error.what());
+      }
       if (is_final(error)) pause = kPatience;
       if (disk_.is_filling() && error.code() != ErrorCode::kUnavailable)
         replica_.note_trouble(Trouble::kFill, fmt::format("its fill cannot end: {}", error.what()));

@@ -1,4 +1,6 @@
 // HistoryService's answers to protocol/origin_messages.h.
+#include "node/history/origins.h"
+
 #include <openssl/crypto.h>
 
 #include "history/differences.h"
@@ -6,6 +8,7 @@
 #include "history/point.h"
 #include "node/history/service.h"
 #include "protocol/ship_messages.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -36,12 +39,50 @@ Task<> unpin(ClusterClient& cluster, std::string group, std::string bookmark) {
   }
 }
 
+std::string in_pin_name(const Identity& host, const std::string& user) {
+  return fmt::format("{:016x}-", checksum(Bytes(host.name + " " + user)));
+}
+
+std::string in_pin_name(Timestamp time) {
+  return fmt::format("{:016x}", static_cast<uint64_t>(time.time_since_epoch().count()));
+}
+
+// Why an application may have run on wrong bytes, on the disk that `origin` was pinned for. It is
+// short, since `status` cuts a long trouble off.
+std::optional<std::string> find_fault(const Origin& origin, const GroupState& state) {
+  if (origin.bookmark.starts_with(kFillPinBegins)) {
+    if (find_outage(state.gaps, origin.time) == nullptr) return std::nullopt;
+    return "it may lack writes, as the point that it was filled from was found to be in a gap";
+  }
+  const auto volume = state.volumes.find(origin.volume);
+  if (volume == state.volumes.end() || volume->second.divergences.empty()) return std::nullopt;
+  const Divergence& last = volume->second.divergences.back();
+  const std::string asked = origin.bookmark.substr(origin.bookmark.rfind('-') + 1);
+  if (in_pin_name(last.found) <= asked) return std::nullopt;
+  return "its disk failed the check of its `--from`: `varve group show` names the rollback";
+}
+
+// Work that has ended badly keeps its pin, and its splitter reports this error until an operator unpins it.
+Task<> require_no_fault(ClusterClient& cluster, const Origin& origin) {
+  try {
+    const LogStatus log = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
+    const std::optional<std::string> fault = find_fault(origin, log.state);
+    if (!fault) co_return;
+    const auto all = co_await cluster.call_leader(origin.group, ListBookmarksRequest{}, kPatience);
+    const auto bookmark = std::ranges::find(all, origin.bookmark, &Bookmark::name);
+    if (bookmark == all.end() || !bookmark->pinned) co_return;
+    throw Error(ErrorCode::kInGap, "{}. To end this, run `varve bookmark unpin {} {}`", *fault, origin.group,
+                origin.bookmark);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+  }
+}
+
 // The names of one user's pins sort by when they were asked for.
 Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOriginRequest& request,
                    Timestamp time) {
-  const std::string user = fmt::format("{:016x}-", checksum(Bytes(host.name + " " + request.user)));
-  const std::string ending =
-      fmt::format("{}{:016x}", user, static_cast<uint64_t>(request.asked.time_since_epoch().count()));
+  const std::string user = in_pin_name(host, request.user);
+  const std::string ending = user + in_pin_name(request.asked);
   const CreateBookmarkRequest creation{
       .name = fmt::format("{}{}", request.is_for_fill ? kFillPinBegins : "check-", ending),
       .pinned = true,
@@ -65,6 +106,15 @@ Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOrigin
 }
 
 }  // namespace
+
+Task<FillPin> find_fill_pin(ClusterClient& cluster, Identity caller, FindFillPinRequest request) {
+  const std::string beginning = std::string(kFillPinBegins) + in_pin_name(caller, request.user);
+  const auto all = co_await cluster.call_leader(request.group, ListBookmarksRequest{}, kPatience);
+  for (const Bookmark& bookmark : all) {
+    if (bookmark.pinned && bookmark.name.starts_with(beginning)) co_return FillPin{bookmark.name};
+  }
+  co_return FillPin{};
+}
 
 Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest request) {
   const auto archive = archive_for(0);
@@ -126,6 +176,7 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
 
 Task<Done> HistoryService::unpin_origin(Identity caller, UnpinOriginRequest request) {
   require_grant(bucket_.key, caller, request.origin);
+  co_await require_no_fault(cluster_, request.origin);
   co_await unpin(cluster_, request.origin.group, request.origin.bookmark);
   co_return Done{};
 }
