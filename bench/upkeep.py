@@ -38,6 +38,7 @@ def main() -> int:
     parser = parser_for(__doc__)
     parser.add_argument("writes", choices=("even", "skewed", "database"))
     parser.add_argument("--minutes", type=int, default=60, help=f"over {MINUTES_TO_SETTLE} (60)")
+    parser.add_argument("--round", type=int, default=60, help="seconds that count as a minute (60)")
     parser.add_argument("--rate", type=float, default=10, help="MB/s of each group (10)")
     parser.add_argument("--prices", help="as store.prices")
     parser.add_argument("--upkeep-node", action="store_true", help="run one beside the bucket")
@@ -63,8 +64,10 @@ def main() -> int:
             lab.varve("group", "set", group, "--yes", f"--keep-all={KEEP_ALL}s", *tiers)
         skew, rate = {"even": 0, "skewed": 0.8}.get(args.writes), args.rate * MB
         with Database(lab, rate) if skew is None else Pages(lab, rate, skew) as workload:
-            rounds = [run_round(lab, workload, 60, number + 1) for number in range(args.minutes)]
+            rounds = [run_round(lab, workload, args.round, number + 1) for number in range(args.minutes)]
             rounds = rounds[MINUTES_TO_SETTLE:]
+            for group in GROUPS:
+                lab.wait(group, "shipped")
             reduction = shipped(lab, "host") / shipped(lab, "pack")
             needed = workload.finish()
         new = statistics.fmean(each.written / each.seconds for each in rounds) / reduction / MB

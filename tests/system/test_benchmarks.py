@@ -56,6 +56,7 @@ SHORT_RUNS = [
     "streams.alarm {captures} rows",
     "streams.patch README.md --size 1 --groups 2 --nodes 3",
     "sustained --rate 2 --seconds 2 --groups 2 --hosts 2 --volume-size 8 --journal-size 64MiB",
+    "upkeep even --minutes 12 --round 1 --rate 0.5 --upkeep-node",
 ]
 
 

@@ -19,7 +19,7 @@ ROOT = Path(__file__).parents[2]
 FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
 NEED_NOT_OPEN = {
-    "GROUP@VOLUME.pending",  # It is newer than the last fixture.
+    "doctor/verify",  # Its uploads are never completed.
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
     "etcd/members",  # It would send the nodes to the captured lab's etcd. scripts/layouts guards it.
@@ -78,7 +78,8 @@ class OldEstate:
         self.facts = json.loads((folder / "facts.json").read_text())
         self.kit = folder / "configs/recovery-kit.toml"
         key = tomllib.loads(self.kit.read_text())["store"]["encryption_key"]
-        self.lab = lab = make_lab(set=f"store.encryption_key={key}", **OPTIONS)
+        settings = [OPTIONS["set"], f"store.encryption_key={key}"]
+        self.lab = lab = make_lab(**OPTIONS | {"set": settings})
         lab.kill(*DISKS)
         Etcd(lab).replace_with(self.facts["etcd"])
         for name in DISKS:
