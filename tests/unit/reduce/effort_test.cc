@@ -33,7 +33,7 @@ TEST(EffortDial, GivesUpNothingWhileTheCoresKeepTheUplinkFull) {
   for (const Load& before : {kSlowUplink, kFullCores}) {
     EffortDial dial({}, 8);
     settle(dial, before);
-    EXPECT_GE(settle(dial, both), 4);
+    EXPECT_EQ(settle(dial, both), before.uplink_is_full ? kHighestEffort : 4);
     EXPECT_EQ(dial.cores_for_unfolding(), 8);
     EXPECT_TRUE(dial.refines(false));
   }
@@ -85,6 +85,7 @@ TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
     return sorted / 30;
   };
   EXPECT_NEAR(sorted_beside(0), 38, 2);
+  EXPECT_NEAR(sorted_beside(0.6), 38, 2);
   EXPECT_LT(sorted_beside(0.85), 15);
   EXPECT_NEAR(sorted_beside(0), 38, 2);
   EXPECT_EQ(sorted_beside(0, 5s), 0);
