@@ -182,3 +182,6 @@ If the healed version is shorter, `gc` keeps both, and advised deleting it. It m
 Seed 747 at `afd72f6f` ended with a check that found damage. Two packs had been away, and were rebuilt, and one was then hollowed. When the old objects returned, a piece of a third pack failed its checksum.
 By reading, it copied from a returned version, which leant on the hollowed bytes. Nothing was lost, but the reader tried other versions only of the blamed pack and of those above it.
 It now tries the bases too (`PackReaderTest.TriesOtherVersionsOfABaseThatGivesWrongBytes`), and that seed passes.
+
+That search also swaps a sound base on its way for an older version, and never goes back. If that one is damaged, a whole point was still refused (`ReadsPastAnOldVersionThatCopiesFromAHollowedBase`).
+Collections keep all that the newest versions need, so **data is damaged only if it also fails with the newest version of every pack that the read reaches**. That try comes last, and asks for eight more keys of each such pack. Not timed.

@@ -21,10 +21,21 @@ class ChosenVersions : public ObjectStore {
   Task<bool> choose_next(PackId pack) {
     const auto [found, is_new] = untried_.try_emplace(pack);
     std::set<uint32_t>& versions = found->second;
-    if (is_new) versions = co_await find_others(pack);
+    if (is_new) versions = co_await without_usual(pack, co_await find_all(pack));
     if (versions.empty()) co_return false;
     chosen_[pack_key(pack)] = pack_key(pack, versions.extract(std::prev(versions.end())).value());
     co_return true;
+  }
+
+  // Shows the highest version. False if that is the usual one.
+  Task<bool> choose_newest(PackId pack) {
+    const std::set<uint32_t> versions = co_await find_all(pack);
+    if (versions.size() < 2) co_return false;
+    const uint32_t newest = *versions.rbegin();
+    chosen_[pack_key(pack)] = pack_key(pack, newest);
+    std::set<uint32_t>& others = untried_[pack];
+    others = co_await without_usual(pack, versions);
+    co_return others.erase(newest) > 0;
   }
 
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
@@ -47,12 +58,16 @@ class ChosenVersions : public ObjectStore {
 
   std::string shown_as(const std::string& key) const { return chosen_.contains(key) ? chosen_.at(key) : key; }
 
-  Task<std::set<uint32_t>> find_others(PackId pack) {
+  Task<std::set<uint32_t>> find_all(PackId pack) {
     std::set<uint32_t> versions;
     co_await parallel_for(kMaxPackVersion + 1, kMaxPackVersion + 1, [&](size_t index) -> Task<> {
       const auto version = static_cast<uint32_t>(index);
       if (co_await store_.get_tail(pack_key(pack, version), 1, usual_.urgency())) versions.insert(version);
     });
+    co_return versions;
+  }
+
+  Task<std::set<uint32_t>> without_usual(PackId pack, std::set<uint32_t> versions) {
     if (versions.empty()) co_return versions;
     try {
       versions.erase((co_await usual_.tail(pack))->version);
@@ -128,25 +143,50 @@ Task<bool> choose_others(ChosenVersions& store, FrameSource& failed, std::span<c
   co_return co_await choose_nearest(store, blamed, std::move(bases));
 }
 
+// Going by blame also swaps sound packs for older versions, and never goes back. Collections keep all that
+// the newest versions need, so those are tried together too.
+Task<bool> choose_all_newest(ChosenVersions& store, FrameSource& failed, std::span<const PiecePart> parts) {
+  std::set<PackId> reached;
+  for (const auto& [base, leaners] : co_await find_leaners(failed, parts, kLostPack)) {
+    reached.insert(base);
+    reached.insert(leaners.begin(), leaners.end());
+  }
+  bool has_changed = false;
+  auto next = reached.begin();
+  co_await parallel_for(reached.size(), kPacksAtOnce, [&](size_t) -> Task<> {
+    if (co_await store.choose_newest(*next++)) has_changed = true;
+  });
+  co_return has_changed;
+}
+
+// Begins with the versions that `store` shows, and goes on as the blame leads.
+Task<std::optional<std::vector<Bytes>>> search(ChosenVersions& store, FrameSource& usual, size_t memory,
+                                               std::span<const PiecePart> parts, Fetching how) {
+  const auto turn = co_await usual.turn_for_other_versions();
+  while (true) {
+    FrameSource frames({store, usual.bucket().key}, memory, usual.urgency());
+    PackId blamed;
+    try {
+      co_return co_await read_parts(frames, parts, how);
+    } catch (const PackError& error) {
+      blamed = error.pack();
+    }
+    if (!co_await choose_others(store, frames, parts, blamed)) co_return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Task<std::optional<std::vector<Bytes>>> read_from_other_versions(FrameSource& usual, size_t memory,
                                                                  std::span<const PiecePart> parts,
                                                                  Fetching how, PackId blamed) {
   if (blamed == kLostPack) co_return std::nullopt;
-  ChosenVersions store(usual);
   try {
-    if (!co_await choose_others(store, usual, parts, blamed)) co_return std::nullopt;
-    const auto turn = co_await usual.turn_for_other_versions();
-    for (bool has_changed = true; has_changed;) {
-      FrameSource frames({store, usual.bucket().key}, memory, usual.urgency());
-      try {
-        co_return co_await read_parts(frames, parts, how);
-      } catch (const PackError& error) {
-        blamed = error.pack();
-      }
-      has_changed = co_await choose_others(store, frames, parts, blamed);
+    if (ChosenVersions store(usual); co_await choose_others(store, usual, parts, blamed)) {
+      if (auto contents = co_await search(store, usual, memory, parts, how)) co_return contents;
     }
+    if (ChosenVersions store(usual); co_await choose_all_newest(store, usual, parts))
+      co_return co_await search(store, usual, memory, parts, how);
   } catch (const Error& error) {
     // A store that fails now must not hide the damage that has been seen.
     spdlog::warn("could not try other versions for pack {}: {}", blamed, error.what());

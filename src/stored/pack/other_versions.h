@@ -6,7 +6,8 @@
 namespace varve {
 
 // For `parts` whose read from `usual` has failed and blamed a pack. Reads them with other versions of that
-// pack, or of those that lean on it. Nothing if none serves. It uses `memory` beside that of `usual`.
+// pack, of those that lean on it or of its bases, and then with the newest of every pack that they reach.
+// Nothing if none serves. It uses `memory` beside that of `usual`.
 Task<std::optional<std::vector<Bytes>>> read_from_other_versions(FrameSource& usual, size_t memory,
                                                                  std::span<const PiecePart> parts,
                                                                  Fetching how, PackId blamed);

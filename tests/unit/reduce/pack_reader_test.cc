@@ -273,6 +273,38 @@ TEST_F(PackReaderTest, TriesOtherVersionsOfABaseThatGivesWrongBytes) {
   });
 }
 
+// Each pack copies from the one before. The second was lost and healed, so the first was hollowed. Then the
+// second came back. The third has an old version too, which is damaged.
+TEST_F(PackReaderTest, ReadsPastAnOldVersionThatCopiesFromAHollowedBase) {
+  world_.run([&]() -> Task<> {
+    constexpr uint32_t kLength = 100'000;
+    const Content content = noise(kLength, 1);
+    const auto store = [&](uint32_t serial, uint32_t version, uint16_t source) {
+      const PackRange range{{1, serial}, 0, kLength};
+      Frame frame{{{.length = kLength, .source = source}}};
+      if (source == Step::kLiteral) frame.literals = content;
+      SealedFrame sealed{range, {}, seal_frame(key_, range, frame, 1)};
+      if (source == Step::kFirstBase) sealed.bases.push_back({{1, serial - 1}, 0, kLength});
+      bucket_.objects()[pack_key(range.pack, version)] = flatten(assemble_pack(key_, std::array{sealed}));
+    };
+    const Piece piece{{1, 4}, 0, kLength, piece_checksum(content)};
+    const auto read = [&]() -> Task<> {
+      PackReader reader(*store_, key_);
+      EXPECT_TRUE(flatten(co_await reader.read({&piece, 1})) == Bytes(content));
+    };
+    store(1, 2, Step::kZeros);
+    store(2, 0, Step::kFirstBase);
+    store(2, 1, Step::kLiteral);
+    store(3, 1, Step::kFirstBase);
+    bucket_.damage(pack_key({1, 3}, 1), 1);
+    store(3, 2, Step::kFirstBase);
+    store(4, 0, Step::kFirstBase);
+    EXPECT_EQ(co_await blamed_by(read()), std::nullopt);
+    bucket_.objects().erase(pack_key({1, 2}, 1));
+    EXPECT_EQ(co_await blamed_by(read()), piece.pack);
+  });
+}
+
 TEST_F(PackReaderTest, TriesEachVersionOfADamagedPack) {
   world_.run([&]() -> Task<> {
     const auto node = start_node(nullptr);
