@@ -31,13 +31,13 @@ A terabyte of other data in pages of 8 KiB is 134 million of them, so one restor
 | Option | Verdict |
 | --- | --- |
 | Longer checksums | A new format, and no help for stored history |
-| Trust no match in a pack that differs almost everywhere | Chosen. It covers a disk of other data, and all that was written since an old disk's time, which lies in new packs. It fetches at most a sixteenth more |
+| Trust no match in a pack that differs almost everywhere | Chosen at first, and since replaced. It covers a disk of other data, and all that was written since an old disk's time, which lies in new packs. It fetches at most a sixteenth more |
 
-What is left is a lone change among pieces that are the same, which is missed once in four billion such changes. `--full` avoids even that.
+That left a change among pieces that are the same, which was missed once in four billion such changes. We took that for rare.
 
 ### The odds for a whole restore
 
-"Once in four billion" is for one change, and a restore has many. The rule above drops a pack's matches only if over 94% of it differs, so every change in any other pack takes that chance.
+"Once in four billion" is for one change, and a restore has many. The rule above dropped a pack's matches only if over 94% of it differed, so every change in any other pack took that chance.
 
 | Changed blocks of 4 KiB, among others that are the same | A restore keeps a wrong one |
 | --- | --- |
@@ -49,10 +49,32 @@ A download is checked by a tag of 128 bits before its checksum, so a full restor
 
 Nothing longer is stored about the hosts' bytes: the tags are of what was compressed and encrypted, and hooks are samples. But a piece with block sums has two checksums, and we used only one.
 
-| Case | Now |
-| --- | --- |
-| A page of up to 16 KiB matches, in a pack that differs elsewhere | Its blocks must match too, which makes 64 bits. It costs that pack's sums, and a second read of those pages |
-| A longer piece differs, and all its blocks match | It is fetched. Before, we kept a piece that we knew to differ |
-| A block matches by chance beside one that differs, or has only one checksum | Open: `KnownIssue.AChanceMatchBesideAChangedBlockIsKept`. So the table still holds for a volume's first copy, whose pieces are long |
+A first mend used both in two special cases. It still kept a block that matched by chance beside one that differed, so the table held for a volume's first copy, whose pieces are long. That is no safe default for a command that had been exact.
 
-That is no limit of every design. Checking each whole piece again after its blocks are written would close most of it, and a second `restore --onto` now does just that. Longer sums would close the rest, for new history.
+### One rule
+
+**In a pack of which anything differs, no byte is kept on the word of one checksum.** A matching piece must match by its blocks too. One that is mended by blocks is checked whole, and fetched whole if that fails. What has only one checksum is fetched.
+This replaces the sixteenth and both special cases. `Comparison.FetchesAChanceMatchBesideAChangedBlock` and its neighbours plant real collisions.
+
+| Where a mended piece is checked | Verdict |
+| --- | --- |
+| On the disk, after the writes | A standby would need a second redo. A piece that history has overwritten in part is never whole on the disk, so it could not be checked |
+| In memory, during the comparison | Chosen. No caller changes. The differing blocks are asked for twice, and those that history has overwritten once. `moved_bytes` does not count the check's |
+
+With 120 scattered pages in 96 MiB, an old disk moves 987,136 bytes, and the store sends 1.7% of the volume. An identical disk moves none, and the store sends 0.8%.
+The price is in packs without block sums, such as those of 4 KiB writes or of data that shrinks very well: one change fetches all that the moment has of the pack. A pack that differs is also read from the disk twice. Neither was timed. `comparison.cc` grew from 281 lines to 376.
+
+### The odds that are left
+
+In a pack that is seen to differ, a wrong block needs two chance matches: under 1 in 10¹² for 10 GB of changes.
+But a pack in which all matches is kept on one checksum for each piece, or an identical disk would download all that has no block sums. So if just one piece of a pack has changed, it is missed once in four billion times.
+What is left of an overwritten piece with no block sums is fetched unseen, so a change there does not mark its pack either.
+
+| Packs with just one changed piece | A restore keeps wrong bytes |
+| --- | --- |
+| 1,000 | 1 in 4,300,000 |
+| 16,384: every pack of a terabyte, at 64 MiB each | 1 in 260,000 |
+| A million: every pack of a terabyte, at 1 MiB each | 1 in 4,100 |
+
+These were worked out, not seen. 10 GB of changes spread evenly over a terabyte put 150 in each pack of 64 MiB, and so take next to no chance.
+It stays open as `KnownIssue.AChanceMatchThatIsItsPacksOnlyChangeIsKept`. Fetching every pack's block sums would close it for the pieces that have them, and longer sums for new history. `--full` takes no chance.

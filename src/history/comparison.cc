@@ -18,10 +18,6 @@ constexpr size_t kVolumesAtOnce = 4;
 constexpr size_t kPacksAtOnce = 32;
 constexpr size_t kExtentsInMemory = kMiB;
 
-// A checksum has 32 bits, so among billions of pieces that differ, one matches by chance. Its pack then
-// differs almost everywhere else. So a pack's matches count only if they are this share of what differs.
-constexpr uint64_t kLeastShareOfMatches = 16;
-
 // An extent, and the checksum of its bytes.
 struct Cell {
   Extent extent;
@@ -35,9 +31,9 @@ constexpr uint32_t kMatched = uint32_t{1} << 31;
 bool has_matched(const Extent& extent) { return (extent.skip & kMatched) != 0; }
 bool is_whole(const Extent& extent) { return extent.length == extent.piece.length; }
 
-// It is fetched whole if it differs, so its blocks' sums can be a second check of a match.
-bool is_page(const Extent& extent) {
-  return is_whole(extent) && extent.length > kSumBlock && extent.length <= kLongestPage;
+// All of the extent's piece, at the place where it was written.
+Extent whole_of(const Extent& extent) {
+  return {extent.volume, 0, extent.offset - extent.skip, extent.piece.length, extent.piece};
 }
 
 Extent part_of(const Extent& extent, uint64_t from, uint64_t to) {
@@ -55,6 +51,59 @@ void append_joined(Extents& extents, const Extent& next) {
   }
 }
 
+// A piece at one place of a volume.
+struct Placed {
+  Extent whole;
+  bool has_matched = false;
+  Extents live;  // What later writes have left of it, in order.
+};
+
+std::vector<Placed> group_by_place(Extents extents) {
+  std::ranges::sort(extents, {}, &Extent::first);
+  std::map<std::pair<Spot, Piece>, Placed> places;
+  for (Extent& extent : extents) {
+    const bool is_same = has_matched(extent);
+    extent.skip &= ~kMatched;
+    const Extent whole = whole_of(extent);
+    Placed& placed = places[{whole.first(), whole.piece}];
+    placed.whole = whole;
+    placed.has_matched = is_same;
+    placed.live.push_back(extent);
+  }
+  std::vector<Placed> pieces;
+  pieces.reserve(places.size());
+  for (auto& [place, placed] : places) pieces.push_back(std::move(placed));
+  return pieces;
+}
+
+// Cuts an extent where its piece's blocks end.
+Extents blocks_of(const Extent& extent) {
+  Extents blocks;
+  for (uint64_t at = extent.offset; at < extent.end(); at = blocks.back().end()) {
+    const uint64_t into_block = (extent.skip + at - extent.offset) % kSumBlock;
+    blocks.push_back(part_of(extent, at, std::min(extent.end(), at + kSumBlock - into_block)));
+  }
+  return blocks;
+}
+
+// Adds a cell for each whole block that has a sum. Returns the rest of the extent.
+Extents add_cells(const Extent& extent, const BlockSums& sums, std::vector<Cell>& cells) {
+  const std::span<const uint32_t> of_piece = sums.find({extent.piece.offset, extent.piece.length});
+  if (of_piece.size() < 2) return {extent};  // The sum of an only block is the piece's own.
+  Extents rest;
+  for (const Extent& part : blocks_of(extent)) {
+    const uint64_t block = part.skip / kSumBlock;
+    if (part.length == std::min<uint64_t>(kSumBlock, part.piece.length - (block * kSumBlock))) {
+      cells.push_back({part, of_piece[block]});
+    } else {
+      rest.push_back(part);
+    }
+  }
+  return rest;
+}
+
+// A checksum has 32 bits, so among billions of changes one matches by chance. So in a pack of which anything
+// differs, a byte is kept only if both its block's checksum and its piece's vouch for it.
 class Comparison {
  public:
   Comparison(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs)
@@ -116,10 +165,9 @@ class Comparison {
       (has_sum ? pieces[{extent.offset - extent.skip, extent.piece}] : differing).push_back(extent);
     }
     std::vector<Cell> cells;
-    for (const auto& [written, parts] : pieces) {
-      const auto& [offset, piece] = written;
-      cells.push_back({{parts.front().volume, 0, offset, piece.length, piece}, piece.checksum});
-    }
+    cells.reserve(pieces.size());
+    for (const auto& [written, parts] : pieces)
+      cells.push_back({whole_of(parts.front()), written.second.checksum});
     co_await compare(cells);
     auto cell = cells.begin();
     for (const auto& [written, parts] : pieces) {
@@ -130,7 +178,7 @@ class Comparison {
           undecided.push_back(extent);
         } else {
           differing.push_back(extent);
-          differing_bytes_[extent.piece.pack] += extent.length;
+          differing_packs_.insert(extent.piece.pack);
         }
       }
     }
@@ -153,13 +201,9 @@ class Comparison {
     }
   }
 
-  Task<std::shared_ptr<const BlockSums>> sums_for(const Extents& extents) {
-    const PackId pack = extents.front().piece.pack;
-    const bool has_use = !std::ranges::all_of(extents, has_matched) ||
-                         (differing_bytes_[pack] > 0 && std::ranges::any_of(extents, is_page));
+  Task<std::shared_ptr<const BlockSums>> sums_of(PackId pack) {
     try {
-      if (pack != kJournalPack && has_use)
-        co_return co_await moment_.source().archive().packs.block_sums(pack);
+      if (pack != kJournalPack) co_return co_await moment_.source().archive().packs.block_sums(pack);
     } catch (const PackError& error) {
       spdlog::debug("left to the read that follows: {}", error.what());
     }
@@ -167,50 +211,101 @@ class Comparison {
   }
 
   Task<> decide(Extents extents) {
-    const auto sums = co_await sums_for(extents);
-    std::ranges::sort(extents, {}, &Extent::first);
-    uint64_t same = 0;
-    uint64_t other = differing_bytes_[extents.front().piece.pack];
+    const PackId pack = extents.front().piece.pack;
+    if (!differing_packs_.contains(pack) && std::ranges::all_of(extents, has_matched)) co_return;
+    const auto has_changed = [](const Extent& extent) { return is_whole(extent) && !has_matched(extent); };
+    const bool differs = differing_packs_.contains(pack) || std::ranges::any_of(extents, has_changed);
+    const auto sums = co_await sums_of(pack);
+    const std::vector<Placed> pieces = group_by_place(std::move(extents));
+    if (!differs) {
+      if (co_await settle_if_same(pieces, *sums)) co_return;
+    }
+    co_await settle_differing(pieces, *sums);
+  }
+
+  // A piece that history has overwritten in part fails to match on an identical disk too. Only the blocks
+  // that are left of it can show that its pack differs.
+  Task<bool> settle_if_same(const std::vector<Placed>& pieces, const BlockSums& sums) {
     std::vector<Cell> cells;
-    Extents differing;
-    std::vector<std::pair<size_t, size_t>>
-        changed;  // The first cell, and the count, of each piece that differs.
-    for (Extent& extent : extents) {
-      const std::span<const uint32_t> blocks = sums->find({extent.piece.offset, extent.piece.length});
-      if (has_matched(extent)) {
-        extent.skip -= kMatched;
-        if (!is_page(extent) || blocks.empty()) {
-          same += extent.length;
-          continue;
-        }
-      } else if (is_whole(extent)) {
-        changed.emplace_back(cells.size(), blocks.size());
+    Extents unknown;
+    for (const Placed& piece : pieces) {
+      if (piece.has_matched) continue;
+      for (const Extent& extent : piece.live) {
+        for (const Extent& rest : add_cells(extent, sums, cells)) append_joined(unknown, rest);
       }
-      for (uint64_t skip = extent.skip; skip < extent.skip + extent.length;) {
-        const Range block = Range{skip / kSumBlock * kSumBlock, kSumBlock}.within({0, extent.piece.length});
-        const Range there = block.within({extent.skip, extent.length});
-        const uint64_t offset = extent.offset + skip - extent.skip;
-        const Extent part = part_of(extent, offset, offset + there.length);
-        if (there == block && !blocks.empty()) {
-          cells.push_back({part, blocks[skip / kSumBlock]});
+    }
+    std::ranges::sort(cells, {}, [](const Cell& cell) { return cell.extent.first(); });
+    co_await compare(cells);
+    if (!std::ranges::all_of(cells, &Cell::is_same)) co_return false;
+    co_await report(std::move(unknown));
+    co_return true;
+  }
+
+  Task<> settle_differing(const std::vector<Placed>& pieces, const BlockSums& sums) {
+    std::vector<Cell> cells;
+    std::vector<size_t> starts{0};
+    for (const Placed& piece : pieces) {
+      add_cells(piece.whole, sums, cells);
+      starts.push_back(cells.size());
+    }
+    co_await compare(cells);
+    Extents differing;
+    co_await parallel_for(pieces.size(), kReadsAtOnce, [&](size_t i) -> Task<> {
+      const auto blocks = std::span(cells).subspan(starts[i], starts[i + 1] - starts[i]);
+      const Extents parts = co_await lacking(pieces[i], blocks);
+      differing.insert(differing.end(), parts.begin(), parts.end());
+    });
+    co_await report(std::move(differing));
+  }
+
+  // The live parts for which two checksums do not vouch. `blocks` are all of the piece's, or none.
+  Task<Extents> lacking(const Placed& piece, std::span<const Cell> blocks) {
+    if (blocks.empty()) co_return piece.live;
+    Extents patches;
+    uint64_t patched = 0;
+    for (const Cell& block : blocks) {
+      if (block.is_same) continue;
+      append_joined(patches, block.extent);
+      patched += block.extent.length;
+    }
+    if (patches.empty()) co_return piece.has_matched ? Extents() : piece.live;
+    Extents differing;
+    uint64_t kept = 0;
+    for (const Extent& extent : piece.live) {
+      for (const Extent& part : blocks_of(extent)) {
+        if (blocks[part.skip / kSumBlock].is_same) {
+          kept += part.length;
         } else {
           append_joined(differing, part);
         }
-        skip = there.end();
       }
     }
-    co_await compare(cells);
-    // If a piece differs and none of its blocks does, one of those has matched by chance.
-    for (const auto& [first, count] : changed) {
-      const auto blocks = std::span(cells).subspan(first, count);
-      if (!std::ranges::all_of(blocks, &Cell::is_same)) continue;
-      for (Cell& block : blocks) block.is_same = false;
+    if (kept <= patched) co_return piece.live;  // The check would download as much as it saves.
+    const bool is_right = co_await matches_once_mended(piece.whole, patches);
+    co_return is_right ? differing : piece.live;
+  }
+
+  // It is mended in memory: a standby may not write yet, and blocks that history has overwritten never reach
+  // the disk.
+  Task<bool> matches_once_mended(const Extent& whole, const Extents& patches) {
+    std::vector<Filled> fetched;
+    try {
+      fetched = co_await moment_.fetch_once(patches, Fetching::kLeastBytes);
+    } catch (const PackError& error) {
+      spdlog::debug("left to the read that follows: {}", error.what());
+      co_return false;
     }
-    for (const Cell& cell : cells) {
-      (cell.is_same ? same : other) += cell.extent.length;
-      if (!cell.is_same) append_joined(differing, cell.extent);
-    }
-    co_await report(std::move(same * kLeastShareOfMatches < other ? extents : differing));
+    const auto turn = co_await reads_.acquire();
+    const Bytes held = co_await disks_.at(whole.volume)->read({whole.offset, whole.length});
+    uint32_t sum = 0;
+    co_await offload(Pool::kCompute, [&] {
+      std::vector<uint8_t> mended(whole.length);
+      std::ranges::copy(held.view(), mended.data());
+      for (const auto& [spot, content] : fetched)
+        std::ranges::copy(content.view(), mended.data() + (spot.offset - whole.offset));
+      sum = piece_checksum(mended);
+    });
+    co_return sum == whole.piece.checksum;
   }
 
   Task<> report(Extents extents) {
@@ -257,7 +352,7 @@ class Comparison {
   Semaphore reads_{2 * kReadsAtOnce};
   Extents sorted_;
   size_t taken_ = 0;
-  std::map<PackId, uint64_t> differing_bytes_;
+  std::set<PackId> differing_packs_;
   uint64_t data_bytes_ = 0;
 };
 

@@ -239,8 +239,39 @@ void compare_with_a_twin_block(bool has_changed_neighbour) {
 
 TEST(Comparison, FetchesAPieceThatDiffersThoughAllItsBlocksMatch) { compare_with_a_twin_block(false); }
 
-TEST(KnownIssue, AChanceMatchBesideAChangedBlockIsKept) {
-  expect_known_issue("the twin stays", compare_with_a_twin_block);
+TEST(Comparison, FetchesAChanceMatchBesideAChangedBlock) { compare_with_a_twin_block(true); }
+
+TEST(Comparison, FetchesAChanceMatchInAPieceThatIsOverwrittenInPart) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    const auto [right, wrong] = twins(estate, 4 * kKiB);
+    sites.host.primary->tamper(make_write(0, right));
+    co_await sites.begin();
+    co_await sites.host.make(make_write(8 * kKiB, unique_bytes(estate.world, 4 * kKiB)));
+    co_await estate.ship();
+    const Bytes old = with_text(sites.host.primary->content(), 0, wrong.text());
+    co_await sites.folder.put("v.img", with_text(old, 5000, "other"));
+    co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Comparison, FetchesWhatHasOnlyOneChecksumInAPackThatDiffers) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    const auto pages = twins(estate, 4 * kKiB);
+    co_await sites.begin();
+    co_await parallel_for(32, 32, [&](size_t page) {
+      return sites.host.make(
+          make_write(page * 64 * kKiB, page == 16 ? pages.first : unique_bytes(estate.world, 4 * kKiB)));
+    });
+    co_await estate.ship();
+    Bytes old = with_text(sites.host.primary->content(), kMiB, pages.second.text());
+    for (size_t page = 1; page < 32; page += 2) old = with_text(old, page * 64 * kKiB, "other");
+    co_await sites.folder.put("v.img", old);
+    co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+  });
 }
 
 TEST(Comparison, ChecksAMatchingPageByItsBlocksTooInAPackThatDiffers) {
@@ -258,6 +289,22 @@ TEST(Comparison, ChecksAMatchingPageByItsBlocksTooInAPackThatDiffers) {
     co_await sites.folder.put("v.img", old);
     EXPECT_LE((co_await sites.catch_up()).sum.moved_bytes, 17 * 8 * kKiB);
     EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(KnownIssue, AChanceMatchThatIsItsPacksOnlyChangeIsKept) {
+  expect_known_issue("the twin stays", [](bool is_twin) {
+    simulate([=](Estate& estate) -> Task<> {
+      Sites sites(estate);
+      const auto [right, wrong] = twins(estate, 4 * kKiB);
+      co_await sites.begin();
+      co_await sites.host.make(make_write(0, right));
+      co_await estate.ship();
+      const Bytes old = with_text(sites.host.primary->content(), 0, is_twin ? wrong.text() : "other");
+      co_await sites.folder.put("v.img", old);
+      co_await sites.catch_up();
+      EXPECT_TRUE(co_await sites.is_current()) << "the twin stays";
+    });
   });
 }
 
