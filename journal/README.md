@@ -25,7 +25,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
 | [Lost data](#lost-data) | 0 | 1 | 2 | 93 |
-| [Wrong answers](#wrong-answers) | 0 | 4 | 6 | 94 |
+| [Wrong answers](#wrong-answers) | 0 | 5 | 6 | 94 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 3 | 6 | 1 | 67 |
 | [The rest](#the-rest) | 0 | 1 | 2 | 58 |
@@ -139,6 +139,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [retired-half-clone-is-served](bugs/retired-half-clone-is-served.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |

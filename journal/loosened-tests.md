@@ -306,23 +306,23 @@ A model that had written none of them read the changes to existing tests and jud
 
 ## After the standby, the bypass, fills and upkeep
 
-A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `9136fce9`. It ran none of them.
+A model that had written none of them read the changes to existing tests and judges from `a437f131` to `c1e7fadf`, in `c6e28f27` and `e00b3bec`, and from `ab3e9b98` to `588a9b6a`. It ran none of them.
 
 | Weaker, and may hide a fault | Verdict | The mend |
 | --- | --- | --- |
 | The simulator's excuses for a bypass | They were wider than their reason, since none ended. After one bypass, any later point of that group could be taken back, or lost in an adoption, and any later start could open a gap. They also reached back to the last saved write, so an idle group could lose a bookmark from before the outage. A model tester found such a loss | Made: they begin at most a second before the order, and end once its gap is seen closed. One more came with that, for a held-back `latest` within those bounds |
 | It accepts an exact moment that is as old as the bypass | It must be one moment of all volumes, and end up in a gap. But it lacks acknowledged writes, which is [an open row](../docs/known-issues.md#wrong-answers) | Take it out with that row |
-| `test_fill.py` lost the tests of recognising a fill's target | Their mechanism is gone, but their situation is not. A model tester then had a fill go on over a wiped disk, and serve zeros. The fill after a step of the clocks, and the one through a gap, had no successor either | Made: all three are back. But the last no longer asks that the fill tells of the gap, since it does not. That is [an open row](../docs/known-issues.md#wrong-answers) |
+| `test_fill.py` lost the tests of recognising a fill's target | Their mechanism is gone, but their situation is not. A model tester then had a fill go on over a wiped disk, and serve zeros. The fill after a step of the clocks, and the one through a gap, had no successor either | Made: all three are back. The last asks for a warning in `status`, where the old fill exited with 4. That `wait --filled` passes is [an open row](../docs/known-issues.md#wrong-answers) |
 
 | Weaker, with no fault in sight | Verdict |
 | --- | --- |
 | `test_stored_formats.py` finishes an old fill through the cluster | It compares every byte, which is stricter. But a copy of the target with a wrong byte used to be refused by its sums. Now any copy needs an operator's word, and nothing checks that |
-| `EffortDial.SortsOnlyText...` has cores that are 85% full, not 60%, and allows 14 frames, not none | Input and limit both moved. That follows the new rule, which gives nothing up while the uplink is full, as its renamed neighbour does. It bears only on CPU time |
+| `EffortDial.SortsOnlyText...` has cores that are 85% full, not 60%, and allows 14 frames, not none | Input and limit both moved. That follows the new rule, which gives nothing up while the uplink is full, as its renamed neighbour does. It bears only on CPU time. The old input is tried again now, and the neighbour's efforts are exact |
 | The unit tests' `Site`, four tests of `plan` and `test_gc_frees_what_died...` have free prices; two of `plan` drop the tiers | That keeps their situations and assertions. But few tests of collection run with the default prices |
 | `Overlays.ChangesLandInOrder` delays no write | The hook that could delay one is gone |
 | The new test of `restore --onto` got a seed after one run in 41 failed | A workload was fixed after a failure whose [cause is not confirmed](standby.md#tests). It bears only on bytes downloaded |
 | The new failback test allows 1,088 KiB, not 400 | Raised after it failed. The reason holds: [nothing finer is stored](restoring-what-differs.md#what-went-wrong) |
-| The fixtures need not hold `GROUP@VOLUME.pending` | Only until the next one is captured |
+| The fixtures need not hold `doctor/verify` | Its uploads are never completed, so no bucket has it |
 
 | A documented step changed | Verdict |
 | --- | --- |
@@ -339,6 +339,8 @@ A model that had written none of them read the changes to existing tests and jud
 | `Log.APauseOfAHostAndEveryCopy...` | The same assertion, and three faults for one. It has seven nodes, so the known issue's five are no longer tried |
 | `Doubt.AGapThatOnlyTheLeaderKnowsOf...` parks a commit first | Its premise was a race, and is still asserted |
 | `Bypass.StartsACrashedHost...` restores a moment 2 s after the crash | Stricter: it took whichever moment was left before the gap |
+| A fill's device with old bytes at 70 MiB must be refused, where it was overwritten | Stricter. It is then zeroed, and the rest is the same |
+| `Comparison.FetchesAChanceMatchBesideAChangedBlock` | The known issue's body, which must now pass |
 | Two tests of dead clients have twelve clients, and large writes; `test_collection_runs_by_itself...` is back to 60 s | Stricter. The last relies on the part copies that the lab's store has gained |
 | `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. So is the lab's store, which now answers a whole object's copy from its records |
 | The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse, but that a thin link counts as a cut beside a wrong clock. A standby's disks are judged as a restore |
