@@ -71,8 +71,8 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
       details.outside_change->unseen_since = heard_before_bypass;
   }
   if (heard_before_bypass)
-    details.bypassed_at = note_.started_alone ? std::min(*heard_before_bypass, note_.went_alone->in_log)
-                                              : note_.went_alone->in_log;
+    details.bypassed_at =
+        note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;
   if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   Record record = make_record(RecordKind::kLapse, encode(details));
   record.offset = opener_.lost_by().time_since_epoch().count();
