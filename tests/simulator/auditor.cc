@@ -71,8 +71,12 @@ Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Appli
 Auditor::Target Auditor::at(Timestamp label) const {
   // A node whose own clock is wrong knows the time only to within a round trip.
   const Scenario& plan = estate_.plan;
+  Duration slowness{};
+  for (const auto& [times, step] : estate_.excuses.slow_readings) {
+    if (times.from <= label && label <= times.to) slowness = std::max(slowness, step);
+  }
   const Duration error = plan.wrong_clocks > 0  ? 2 * plan.latency
-                         : plan.one_wrong_clock ? kTimeTolerance + 2 * plan.latency
+                         : plan.one_wrong_clock ? kTimeTolerance + 2 * plan.latency + slowness
                                                 : 0s;
   return {clock_text(label), label,
           estate_.plan.wild_clocks ? Window{} : Window{label - error, label + error}};
