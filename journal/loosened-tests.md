@@ -345,3 +345,11 @@ A model that had written none of them read the changes to existing tests and jud
 | `Damage.APeriodKeepsAWholePointThoughAPackHasRotted...` also runs with a store that verifies | Stricter. So is the lab's store, which now answers a whole object's copy from its records |
 | The simulator has thin links, grey failures, a standby, an upkeep node and moves to new disks | They add no excuse, but that a thin link counts as a cut beside a wrong clock. A standby's disks are judged as a restore |
 | `collector-bench` turns thinning's last look off | Its store never ends such a read. So its figures leave that cost out |
+
+## Slow processors beside a wrong clock
+
+A model that had not written it read `ca1d534a`, and ran seed 950 with both judges.
+
+| Weaker, and may hide a fault | Verdict | The mend |
+| --- | --- | --- |
+| With one wrong clock, a time may also be off by the longest step of any slow processor | The old rule was wrong. The restore has a write that was sent 4.95 ms after its time and was in flight for 99 ms, which [is allowed](../docs/design/time.md#precision). The new rule is too weak, and not accepted. The promise adds each write's own flight, but this adds up to 20 ms for every write: also if the slow node has no part in it, or has its speed back. So a write of 1 ms may be 23 ms off, where 4 ms are promised. Seed 950 itself passes only by a step of 11.8 ms that another fault had replaced 2.3 s earlier. The other excuses that use `Auditor::at` widen too | Take `slow_readings` out. With one wrong clock, allow each write 3 ms and its own time from sent to acknowledged. One that was never acknowledged needs a bound too |
