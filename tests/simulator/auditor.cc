@@ -71,12 +71,8 @@ Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Appli
 Auditor::Target Auditor::at(Timestamp label) const {
   // A node whose own clock is wrong knows the time only to within a round trip.
   const Scenario& plan = estate_.plan;
-  Duration slowness{};
-  for (const auto& [times, step] : estate_.excuses.slow_readings) {
-    if (times.from <= label && label <= times.to) slowness = std::max(slowness, step);
-  }
   const Duration error = plan.wrong_clocks > 0  ? 2 * plan.latency
-                         : plan.one_wrong_clock ? kTimeTolerance + 2 * plan.latency + slowness
+                         : plan.one_wrong_clock ? kTimeTolerance + 2 * plan.latency
                                                 : 0s;
   return {clock_text(label), label,
           estate_.plan.wild_clocks ? Window{} : Window{label - error, label + error}};
@@ -431,6 +427,15 @@ void Auditor::require_no_later_point(const Restored& restored, const std::string
   }
 }
 
+// Beside one wrong clock, a label is right only to within its write's flight: see docs/design/time.md.
+Window Auditor::allow_for_flight(Window window, Timestamp label) const {
+  if (!estate_.plan.one_wrong_clock || estate_.plan.wrong_clocks > 0) return window;
+  Timestamp forbidden = Timestamp::max();
+  for (const Application* volume : volumes_)
+    forbidden = std::min(forbidden, volume->truth.first_sent_well_after(label + kTimeTolerance));
+  return {window.from, std::max(window.to, forbidden - 1ns)};
+}
+
 void Auditor::judge() const {
   std::map<Timestamp, const Restored*> by_label;
   for (const Restored& restored : restored_) {
@@ -447,10 +452,11 @@ void Auditor::judge() const {
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
     Windows common = intersect({reach_back_over_bypass(restored.target.window, restored.label)},
                                {may_part ? Window{} : labelled});
+    if (!may_part && !common.empty()) common.front() = allow_for_flight(common.front(), restored.label);
     // Which labels are refused is known only once the cluster has been audited. It is judged again then.
     const bool is_placed =
         final_.position != Position{} && !is_inside(unplaced_times(final_), restored.label);
-    Windows fitting = {may_part && is_placed ? labelled : Window{}};
+    Windows fitting = {may_part && is_placed ? allow_for_flight(labelled, restored.label) : Window{}};
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
       const Windows windows = when_it_was_so(*volume, restored.images);

@@ -73,6 +73,7 @@ class Auditor {
   void check_outages() const;
   bool may_lack_writes_of(const Application& volume) const;
   Windows prefixes_of(const Application& volume, const Restored& restored) const;
+  Window allow_for_flight(Window window, Timestamp label) const;
   void require_no_later_point(const Restored& restored, const std::string& what) const;
 
   bool may_fall_to_a_bypass(Timestamp label) const;

@@ -111,9 +111,6 @@ struct Excuses {
   std::map<std::string, Windows> standstills;  // And, by group, those around a pause of its leader's machine.
   Duration longest_standstill{};  // A record that no host sent may be labelled this much too early.
 
-  // When a node's last reading of the clocks may have been taken by slow processors, and their step.
-  std::vector<std::pair<Window, Duration>> slow_readings;
-
   bool etcd_upset = false;
   bool is_adopted = false;  // Another cluster has begun to take the bucket over.
 };

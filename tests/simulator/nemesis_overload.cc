@@ -1,4 +1,4 @@
-// Too little CPU, or bandwidth. It excuses no failure: once it is over, the cluster must recover by itself.
+// Too little CPU, or bandwidth. It excuses nothing: once it is over, the cluster must recover by itself.
 #include <spdlog/spdlog.h>
 
 #include "simulator/nemesis.h"
@@ -16,10 +16,7 @@ Task<> Nemesis::slow_processors() {
   const std::string who = nodes.size() == 1 ? nodes.front()->name() : "every node";
   spdlog::info("FAULT: each step of {} takes {} us", who, step / 1us);
   for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = step);
-  const Duration length = spread(world_, 500ms, 15s);
-  const Timestamp began = world_.true_time();
-  estate_.excuses.slow_readings.emplace_back(Window{began, began + length + 1s}, step);
-  co_await sleep_for(length);
+  co_await sleep_for(spread(world_, 500ms, 15s));
   spdlog::info("FAULT ENDS: {} has its speed back", who);
   for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = {});
 }

@@ -97,6 +97,19 @@ bool VolumeTruth::was_changed_within(Window when) const {
                              [&](const Version& one) { return when.from < one.sent && one.sent < when.to; });
 }
 
+Timestamp VolumeTruth::first_sent_well_after(Timestamp time) const {
+  Timestamp first = Timestamp::max();
+  for (const Version& one : versions_) {
+    if (one.sent <= time) continue;
+    if (one.saved == Timestamp::max() || one.sent - time > one.saved - one.sent)
+      first = std::min(first, one.sent);
+  }
+  for (const Version& one : allowed_) {
+    if (one.sent > time) first = std::min(first, one.sent);
+  }
+  return first;
+}
+
 void VolumeTruth::mark_saved(size_t version, Timestamp when) {
   versions_.at(version).saved = when;
   for (; saved_ < version; ++saved_) {

@@ -45,6 +45,10 @@ class VolumeTruth {
 
   bool was_changed_within(Window when) const;
 
+  // When the first change was sent that came after `time` by more than its own time in flight. One that was
+  // never acknowledged has none.
+  Timestamp first_sent_well_after(Timestamp time) const;
+
   // Content that a restore may show from `since` until the next save, though nobody wrote it.
   void allow(uint64_t digest, Timestamp since) { allowed_.push_back({digest, since}); }
 
