@@ -353,3 +353,11 @@ A model that had not written it read `ca1d534a`, and ran seed 950 with both judg
 | Weaker, and may hide a fault | Verdict | The mend |
 | --- | --- | --- |
 | With one wrong clock, a time may also be off by the longest step of any slow processor | The old rule was wrong. The restore has a write that was sent 4.95 ms after its time and was in flight for 99 ms, which [is allowed](../docs/design/time.md#precision). The new rule is too weak, and not accepted. The promise adds each write's own flight, but this adds up to 20 ms for every write: also if the slow node has no part in it, or has its speed back. So a write of 1 ms may be 23 ms off, where 4 ms are promised. Seed 950 itself passes only by a step of 11.8 ms that another fault had replaced 2.3 s earlier. The other excuses that use `Auditor::at` widen too | Take `slow_readings` out. With one wrong clock, allow each write 3 ms and its own time from sent to acknowledged. One that was never acknowledged needs a bound too |
+
+Another model read the replacement, `fa301835`, and ran nothing. It is not accepted until the first two rows below are mended. For plain writes, what it adds is just what is promised, and one that was never acknowledged gains nothing. No torn group passes: all volumes must still fit one true moment.
+
+| Lets through what the promise forbids | Verdict | The mend |
+| --- | --- | --- |
+| A rollback counts as one write in flight | New. Its flight runs from before the reservation until the volume is served again, which is polled each 100 ms. If nothing was written in between, a time that long before the rollback was asked for may show its result | Only what `VolumeTruth::write` adds has a flight |
+| The allowance counts from the label that the product returns, not from the time asked for | New. It overwrites the end of the target's window, and the judge only needs the two windows to overlap. So a time that resolves up to 6 ms and four latencies late (86 ms at most) passes with the writes of that later time. The bound that a restore has nothing sent after it was resolved is lost too | Widen the target's window from the time asked for, up to when it was resolved, and the label's from the label. Then intersect them |
+| Each write still gets at least 3 ms and twice the longest latency, on both sides | As on `main`, so not loosened. But a write of 1 ms may be up to 43 ms off, where 4 ms are promised. So the commit's "and no more" is not true | Use each write's own flight in its place, on both sides |
