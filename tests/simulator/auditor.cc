@@ -452,7 +452,11 @@ void Auditor::judge() const {
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
     Windows common = intersect({reach_back_over_bypass(restored.target.window, restored.label)},
                                {may_part ? Window{} : labelled});
-    if (!may_part && !common.empty()) common.front() = allow_for_flight(common.front(), restored.label);
+    const auto* asked = std::get_if<Timestamp>(&restored.target.point);
+    if (asked != nullptr && !common.empty()) {
+      const Window wider = allow_for_flight(common.front(), std::min(*asked, restored.label));
+      common.front().to = std::max(common.front().to, std::min(wider.to, restored.began));
+    }
     // Which labels are refused is known only once the cluster has been audited. It is judged again then.
     const bool is_placed =
         final_.position != Position{} && !is_inside(unplaced_times(final_), restored.label);

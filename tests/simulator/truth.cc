@@ -41,6 +41,7 @@ size_t VolumeTruth::add(Change change, Timestamp sent) {
 
 size_t VolumeTruth::write(uint64_t offset, ByteView content, Timestamp sent) {
   const size_t version = add({offset, Bytes::copy_of(content), newest_.size()}, sent);
+  versions_[version].is_write = true;
   if (!meddled_) return version;
   for (size_t i = offset; i < std::min(offset + content.size(), never_written_.size()); ++i)
     never_written_[i] = false;
@@ -101,7 +102,7 @@ Timestamp VolumeTruth::first_sent_well_after(Timestamp time) const {
   Timestamp first = Timestamp::max();
   for (const Version& one : versions_) {
     if (one.sent <= time) continue;
-    if (one.saved == Timestamp::max() || one.sent - time > one.saved - one.sent)
+    if (!one.is_write || one.saved == Timestamp::max() || one.sent - time > one.saved - one.sent)
       first = std::min(first, one.sent);
   }
   for (const Version& one : allowed_) {

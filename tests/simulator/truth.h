@@ -45,8 +45,8 @@ class VolumeTruth {
 
   bool was_changed_within(Window when) const;
 
-  // When the first change was sent that came after `time` by more than its own time in flight. One that was
-  // never acknowledged has none.
+  // When the first change was sent that came after `time` by more than its own time in flight. Only a write
+  // that was acknowledged has one.
   Timestamp first_sent_well_after(Timestamp time) const;
 
   // Content that a restore may show from `since` until the next save, though nobody wrote it.
@@ -75,6 +75,7 @@ class VolumeTruth {
     Timestamp sent = Timestamp::min();
     Timestamp saved = Timestamp::max();
     std::shared_ptr<const Meddled> meddled;  // From meddle() on.
+    bool is_write = false;
   };
   struct Change {
     uint64_t offset = 0;
