@@ -96,3 +96,29 @@ old 1: 0.9 / 229. new 1: **368.6** / 367. old 2: 2.6 / 248. new 2: 41.8 / 225. o
 We expected about 6 to 1 with a fifteenth, since the reducer alone had gone from 3.5 to [6.0](bases-for-data-larger-than-flash.md). The running node gave 4.4, which is under the release's 4.8.
 The new disk cache had been tuned without this benchmark. Suspects, none of them tested: the two benchmarks scale their caches differently, the old node borrowed four times as much, and at half the speed it had time to cut every slice and to compress harder.
 The causes were [counted later](ratio-at-speed.md).
+
+## After the ratio was mended
+
+None of those suspects was the main cause: [slices served nobody until their upload had ended](ratio-at-speed.md). The clue was one capture with one size of cache.
+It gave 6.0 in the reducer alone, 4.06 in a node at 142 MB/s, and 5.47 in a node with a fixed effort that other work had slowed to 52.
+
+Old is `6edc5e47`, and new is `6338e070`. The machine and commands are as above, with seeds 8201 and 8202: 10,601 MB written, and 4,315 MB held. This time each ran alone, in the order old, new, warm.
+Every restore was exact, with no gap. The 32 CPUs waited for the host for at most 7.2 s in a turn of about 200.
+
+| Run | Steady MB/s | First to last | Hosts wrote | Ratio | Downloads % | CPU s/GB (leader) | Peak MB | Quiet p99 ms, before / during | Uplink % | Peak lag s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fifteenth, old 1 | 89.0 | 84.7 | 207 | 5.16 | 16.07 | 48.6 (46.8) | 1313 | 2.21 / 8.21 | 46 | 89 |
+| Fifteenth, old 2 | 86.7 | 81.7 | 198 | 5.20 | 16.53 | 53.8 (51.9) | 1302 | 2.10 / 8.46 | 44 | 93 |
+| Fifteenth, old 3 | 85.9 | 84.7 | 199 | 5.10 | 16.28 | 51.5 (49.5) | 1284 | 2.49 / 8.13 | 47 | 89 |
+| Fifteenth, new 1 | 200.0 | 193.9 | 282 | 6.28 | 1.75 | 35.4 (34.0) | 2398 | 1.92 / 9.72 | 86 | 21 |
+| Fifteenth, new 2 | 224.5 | 201.3 | 297 | 6.76 | 1.71 | 31.7 (30.5) | 2461 | 1.98 / 9.07 | 83 | 21 |
+| Fifteenth, new 3 | 212.6 | 193.8 | 297 | 6.47 | 1.25 | 36.5 (35.1) | 2299 | 2.27 / 11.63 | 84 | 22 |
+| Warm, new 1 | 264.0 | 217.7 | 297 | 8.31 | 0.05 | 30.3 (28.6) | 7289 | 2.92 / 11.28 | 73 | 15 |
+| Warm, new 2 | 225.7 | 203.1 | 297 | 7.99 | 0.05 | 33.9 (31.8) | 7212 | 3.22 / 15.99 | 71 | 21 |
+| Warm, new 3 | 297.7 | 185.5 | 298 | 8.42 | 0.69 | 29.5 (27.4) | 7293 | 2.56 / 10.84 | 61 | 16 |
+
+- **A quiet group's p99 is worse than the release's in every run**, while the node ships 2.3 times as much. The gain in the earlier table came from running two old labs side by side.
+- The two tables do not compare. The capture differs, and the benchmark now takes the follower's disk cache away, since its mirror had doubled the flash.
+- One run of three reached 6.5, and one warm run 275 MB/s. That one was also the slowest from first to last, since shipping lands in lumps. Hosts wrote for under 40 s.
+- `plan` takes the medians. Its memory still rests on a peak of 7.1 GB. By these runs' 7.3, a node with 1 TB of flash needs 8.1.
+- Not run: the old programs warm, 16 cores, `--first-copy` and `--nodes 3`.

@@ -16,11 +16,11 @@ struct Run {
 };
 
 // What `bench.burst` gave with these options. docs/sizing.md has the same table.
-constexpr Run kFifteenth{159e6, 4.4};        // None.
-constexpr Run kWarm{204e6, 8.0};             // --warm --images 0
+constexpr Run kFifteenth{213e6, 6.5};        // None.
+constexpr Run kWarm{264e6, 8.3};             // --warm --images 0
 constexpr Run kFirstCopy{57e6, 4.0};         // --first-copy
 constexpr double kRateOf16Cores = 383e6;     // Those, and --cores 16 --uplink 4000 --rate 600
-constexpr uint64_t kMemory = 7'100'000'000;  // The highest peak of those.
+constexpr uint64_t kMemory = 7'100'000'000;  // The peak of that last run.
 
 constexpr double kMeasuredCores = 8;
 constexpr double kDataForFlash = 15;
