@@ -29,3 +29,12 @@ It was the simulator's fault. A node that has gone back runs on its double's dis
 
 `test_old_splitters_that_are_slow...[b]` failed in one run of eight. In the second attempt, the paused splitter of 0.3.0 ended without a word. Its successor logs before it ends one, and had not.
 Other labs were running, so one may have killed a process id that had been reused. That is a guess.
+
+## Mends that came too late for the whole test run
+
+These were written and passed their own tests, but are not in the product:
+
+- Hollowing leaves a pack's last version for healing. Healing's own failed uploads would still use versions.
+- A recovery passes only once all of its disks are checked.
+- A fill keeps a pin while a gap may still open over its point, and `wait --filled` fails on one.
+- A `--from` that the state directory has already used releases no standby.

@@ -52,3 +52,5 @@ That wait is gone where the store can copy into a part: [two copies into one upl
 
 On such a store, two more seeds ran out of their two minutes. An ordered collection that met packs in the midst of hollowing ran a whole second round. It now lets them end first, which mended one of the two.
 Seed 180 at `afd72f6f` still fails: its order waits 48 s for a routine collection, 30 s for that one's listing, and 30 s for its own. Taking the turn from a routine collection would mend that, but could starve scrubbing and healing, and was not built.
+
+The independent check at `021ccebb` again gave up on a `gc`, amid its faults and on a busy machine, though that store has the copies. The job had swept once, and was marking again. So the listing was not the only cause.
