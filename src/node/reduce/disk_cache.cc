@@ -223,8 +223,10 @@ Task<std::map<uint64_t, Zones::Use>> DiskCache::count_uses(std::vector<std::vect
         Zones::Use& use = uses[clue.slice.begin / kZoneSize];
         const uint32_t marks = clue.is_held ? 1 : SliceFile::kMarksForWatched;
         use.seen += marks;
-        if (!memory.finds(clue.key, {clue.content, kAnchorSpan}) ||
-            memory.find(memory.anchors(), clue.key).frame->is_slice())
+        // Other lanes change the table, so two lookups need not agree.
+        const auto place = memory.find(memory.anchors(), clue.key);
+        if (place.frame == nullptr || place.frame->is_slice() ||
+            !memory.finds(clue.key, {clue.content, kAnchorSpan}))
           use.needed += marks;
       }
       std::erase_if(clues, [](const Clue& clue) { return !clue.is_held; });

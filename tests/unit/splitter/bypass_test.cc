@@ -219,7 +219,7 @@ TEST(KnownIssue, AHostThatWentBackIsBypassedBesideANewcomer) {
       co_await second.protect();
       co_await sleep_for(2s);
       first.power_cut();
-      if (goes_back) first.state.put_back(std::move(snapshot));
+      if (goes_back) first.state.put_back(snapshot);
       first.cut_off();
       const Promise<> started;
       Scope starting;
