@@ -134,8 +134,10 @@ Task<bool> choose_nearest(ChosenVersions& store, PackId first, std::map<PackId, 
 // The blamed pack and those that lean on it come first. But a wrong checksum blames the piece's own pack,
 // though any base may have given the wrong bytes.
 Task<bool> choose_others(ChosenVersions& store, FrameSource& failed, std::span<const PiecePart> parts,
-                         PackId blamed) {
+                         Blame blame) {
+  const PackId blamed = blame.pack;
   if (co_await choose_nearest(store, blamed, co_await find_leaners(failed, parts, blamed))) co_return true;
+  if (!blame.may_be_a_base) co_return false;
   std::map<PackId, std::set<PackId>> bases;
   for (const auto& [base, leaners] : co_await find_leaners(failed, parts, kLostPack)) {
     for (const PackId pack : leaners) bases[pack].insert(base);
@@ -165,13 +167,13 @@ Task<std::optional<std::vector<Bytes>>> search(ChosenVersions& store, FrameSourc
   const auto turn = co_await usual.turn_for_other_versions();
   while (true) {
     FrameSource frames({store, usual.bucket().key}, memory, usual.urgency());
-    PackId blamed;
+    Blame blame;
     try {
       co_return co_await read_parts(frames, parts, how);
     } catch (const PackError& error) {
-      blamed = error.pack();
+      blame = Blame(error);
     }
-    if (!co_await choose_others(store, frames, parts, blamed)) co_return std::nullopt;
+    if (!co_await choose_others(store, frames, parts, blame)) co_return std::nullopt;
   }
 }
 
@@ -179,17 +181,19 @@ Task<std::optional<std::vector<Bytes>>> search(ChosenVersions& store, FrameSourc
 
 Task<std::optional<std::vector<Bytes>>> read_from_other_versions(FrameSource& usual, size_t memory,
                                                                  std::span<const PiecePart> parts,
-                                                                 Fetching how, PackId blamed) {
-  if (blamed == kLostPack) co_return std::nullopt;
+                                                                 Fetching how, Blame blame) {
+  if (blame.pack == kLostPack) co_return std::nullopt;
   try {
-    if (ChosenVersions store(usual); co_await choose_others(store, usual, parts, blamed)) {
+    if (ChosenVersions store(usual); co_await choose_others(store, usual, parts, blame)) {
       if (auto contents = co_await search(store, usual, memory, parts, how)) co_return contents;
+    } else if (!blame.may_be_a_base) {
+      co_return std::nullopt;  // The usual damage. Looking at every base would take a check minutes.
     }
     if (ChosenVersions store(usual); co_await choose_all_newest(store, usual, parts))
       co_return co_await search(store, usual, memory, parts, how);
   } catch (const Error& error) {
     // A store that fails now must not hide the damage that has been seen.
-    spdlog::warn("could not try other versions for pack {}: {}", blamed, error.what());
+    spdlog::warn("could not try other versions for pack {}: {}", blame.pack, error.what());
   }
   co_return std::nullopt;
 }

@@ -29,14 +29,14 @@ Task<std::vector<Bytes>> PackReader::read(std::span<const Piece> pieces) {
 
 Task<std::vector<Bytes>> PackReader::read(std::span<const PiecePart> parts, Fetching how) {
   std::exception_ptr damage;
-  PackId blamed;
+  Blame blame;
   try {
     co_return co_await read_parts(*frames_, parts, how);
   } catch (const PackError& error) {
     damage = std::current_exception();
-    blamed = error.pack();
+    blame = Blame(error);
   }
-  auto contents = co_await read_from_other_versions(*frames_, memory_ / 4, parts, how, blamed);
+  auto contents = co_await read_from_other_versions(*frames_, memory_ / 4, parts, how, blame);
   if (!contents) std::rethrow_exception(damage);
   co_return *std::move(contents);
 }

@@ -25,8 +25,8 @@ void check(const Piece& piece, Buffer& content) {
   if (piece.is_zeros()) {
     std::memset(content.data(), 0, content.size());
   } else if (piece_checksum(content.span()) != piece.checksum) {
-    throw PackError(piece.pack,
-                    fmt::format("{} bytes at {} fail their checksum", piece.length, piece.offset));
+    throw WrongPiece(piece.pack,
+                     fmt::format("{} bytes at {} fail their checksum", piece.length, piece.offset));
   }
 }
 

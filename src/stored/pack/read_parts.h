@@ -2,8 +2,15 @@
 #pragma once
 
 #include "stored/pack/frame_source.h"
+#include "stored/pack/pack_error.h"
 
 namespace varve {
+
+// Every object opened, but the piece is wrong. Its own pack is blamed, though any base may be at fault.
+class WrongPiece : public PackError {
+ public:
+  using PackError::PackError;
+};
 
 Task<std::vector<Bytes>> read_parts(FrameSource& frames, std::span<const PiecePart> parts, Fetching how);
 
