@@ -129,3 +129,36 @@ So eight clients get 0.75 by the medians, where the goal is 0.85. An earlier run
 Deep queues and large writes gained nothing, and the splitter's CPU has risen. Polling would give a deep queue an eighth more for over twice the CPU, and a splitter cannot well tell one from a steady load that waits for nothing.
 
 Not measured: QEMU's splitter, the tail at 600 MB/s, disks of their own, and a real network.
+
+## Beside the last release, on a fresh machine
+
+Old is `6edc5e47`, and new is `a7e536c4`, which polls and syncs [write intents](write-intents.md). Time ran out after **two old runs and one new one**, so no target is shown to be met.
+The 32 CPUs waited for the host for 174 s in the first old turn, 2 s in the new one and 49 s in the second old one, which favours the new. All shared one disk. Every result was restored and compared.
+
+| | Old 1 (noisy) | Old 2 | New 1 | Target |
+| --- | --- | --- | --- | --- |
+| commit8k a second: Varve / qemu-nbd | 530 / 1958 = 0.27 | 842 / 2236 = 0.38 | 1128 / 1951 = **0.58** | 0.6 |
+| commit8k-eight | 3187 / 6447 = 0.49 | 3930 / 7225 = 0.54 | 5087 / 6218 = **0.82** | 0.8 |
+| QEMU's splitter a second: one, eight | 432, 475 | 497, 628 | not run | |
+| Varve beside that | 1.2, 6.7 | 1.7, 6.3 | 2.3 to 2.6, 8.1 to 10.7 * | 1.5 |
+| pgbench-eight tps: Varve / qemu-nbd | 781 / 1516 = 0.52 | 1062 / 1983 = 0.54 | 1075 / 1732 = **0.62** | 0.85 |
+| zipf8k MB/s: Varve / QEMU's splitter | 232 / 78.8 = 2.9 | 213 / 69.5 = 3.1 | **155**: 2.0 to 2.2 * | 4, never under the old |
+| seq256k MB/s, likewise | 475 / 362 = 1.3 | 498 / 419 = 1.2 | **423**: 1.0 to 1.2 * | 2, never under the old |
+| 600 MB/s: hosts wrote | 582 | 601 | 601 | |
+| p50 / p99 / p99.9 ms | 14.5 / 1683 / 2687 | 4.1 / 14.9 / 39.9 | 5.5 / **1479** / 2074 | bare disk + 2 ms |
+| Longest wait of a write, ms | 241 | 89 | 218 | |
+| Splitter's CPU s/GB | 7.52 | 8.57 | **9.13** | 4 |
+| Nodes' / etcd's CPU s/GB | 19.9 / 2.7 | 17.9 / 2.3 | 17.5 / 3.1 | |
+| Peak MB: node / splitter; peak lag s | 2287 / 44; 18.2 | 2104 / 37; 8.0 | 3270 / 58; 10.8 | |
+
+\* Against QEMU's runs in the two old turns.
+
+Commits gained about 30% on the calmer old run, and pgbench 1%. The shares rose more, since qemu-nbd was slower in the new turn. Unflushed writes and the splitter's CPU are worse than in both old runs.
+**The p99 of 1.5 s is unexplained.** The CPUs were calm, so it is a regression or a stall of the host's disk. The intents' sync is the first suspect: time `e919b744` against `d58f8a2c`.
+pgbench on QEMU's splitter failed at a mount, and nobody has looked for the cause.
+
+    P="/usr/bin/python3 -m bench.peers --rounds 1 --effort auto"    # `qemu` in the old turns only
+    $P --subjects varve qemu-nbd qemu --jobs commit8k commit8k-eight --megabytes 800       # 72 s
+    $P --subjects varve qemu-nbd qemu --jobs pgbench-eight --seconds 10 --megabytes 1600   # 60 s
+    /usr/bin/python3 -m bench.sustained --rate 600 --nodes 6 --groups 12 --hosts 16 --threads 8 --seconds 20 --volume-size 32   # 130 s
+    $P --subjects varve qemu --jobs zipf8k seq256k                                         # 105 s

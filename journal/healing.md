@@ -185,3 +185,9 @@ It now tries the bases too (`PackReaderTest.TriesOtherVersionsOfABaseThatGivesWr
 
 That search also swaps a sound base on its way for an older version, and never goes back. If that one is damaged, a whole point was still refused (`ReadsPastAnOldVersionThatCopiesFromAHollowedBase`).
 Collections keep all that the newest versions need, so **data is damaged only if it also fails with the newest version of every pack that the read reaches**. That try comes last, and asks for eight more keys of each such pack. Not timed.
+
+## Looking at every base was too slow
+
+After the two mends above, the long checks of promises ran out of their 1,700 s on a crowded machine. In one, `check --read-data` of a damaged store of 268 MB seems to have taken seven minutes, and in the other a collection took five.
+Each read of a rotten pack was walking its bases three times, and asking for eight versions of each. A base can be at fault only if every object opened and the piece is still wrong, so only that error leads there now.
+We inferred this cause from the logs and the code.
