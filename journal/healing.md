@@ -191,3 +191,4 @@ Collections keep all that the newest versions need, so **data is damaged only if
 After the two mends above, the long checks of promises ran out of their 1,700 s on a crowded machine. In one, `check --read-data` of a damaged store of 268 MB seems to have taken seven minutes, and in the other a collection took five.
 Each read of a rotten pack was walking its bases three times, and asking for eight versions of each. A base can be at fault only if every object opened and the piece is still wrong, so only that error leads there now.
 We inferred this cause from the logs and the code.
+With one fault and the release build, that check then took 297 s where it had taken 373, once each. A check of a store that lacks packs still took about four minutes, so this was not all of it.
