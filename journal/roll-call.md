@@ -27,3 +27,6 @@ Silence proves nothing: the owner may be cut from the store, or run 0.3.0. Eras 
 ## Tests
 
 `test_a_live_clusters_bucket_is_adopted_only_with_fence`, and `RollCall.*` in the simulated world.
+
+The first once failed in CI, since it expected nothing under `roll-call/` after a refusal. Up to three nodes answer, and the adopter leaves at the first answer, so a second can land after it has tidied up.
+We thought of having that node remove its own answer. But a late removal could erase the answer to the next question, and a live owner would then look dead. So the object stays, and a test shows that it answers nothing else.

@@ -19,7 +19,8 @@ def test_a_live_clusters_bucket_is_adopted_only_with_fence(make_lab, bucket_of):
     trial = make_lab(kit=live.kit)
     refusal = trial.varve("adopt", "--yes", expect=1).stderr
     assert "is alive" in refusal and "--fence" in refusal
-    assert not list(bucket_of(live).objects.filter(Prefix="roll-call/"))
+    # A second node's answer can arrive after the adopter has tidied up. It answers no later question.
+    assert {each.key for each in bucket_of(live).objects.filter(Prefix="roll-call/")} <= {"roll-call/answer"}
     host.client("g/v").pwrite(b"after the rehearsal", 0)
     live.wait("g", "shipped")
     assert (live.restore("g@latest", from_store=True) / "v.img").read_bytes().startswith(b"after the")

@@ -30,6 +30,26 @@ TEST(RollCall, AnIdleOwnerKeepsItsBucketAlsoWhileItsEtcdIsDown) {
   }
 }
 
+TEST(RollCall, ALateAnswerPassesForNoLaterOneAndIsRemovedWithIt) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    co_await old.fill("g", 1);
+    Site site(world, store);
+    Bytes question;
+    store.observe([&](const std::string& key, const std::optional<Bytes>& content) {
+      if (key == "roll-call/question" && content) question = *content;
+    });
+    EXPECT_EQ(co_await failure_of(adopt_if_dead(site)), ErrorCode::kFailed);
+    power_off(old);
+    EXPECT_FALSE(question.empty());
+    store.objects()["roll-call/answer"] = question;
+
+    EXPECT_EQ((co_await adopt_if_dead(site)).groups.size(), 1U);
+    EXPECT_FALSE(store.objects().contains("roll-call/question"));
+    EXPECT_FALSE(store.objects().contains("roll-call/answer"));
+  });
+}
+
 TEST(RollCall, AClusterThatHasBeenFencedDoesNotAnswerForItsSuccessor) {
   simulate([&](Site& first, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await first.create("g");
