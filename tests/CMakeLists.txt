@@ -52,6 +52,7 @@ if(VARVE_SANITIZE MATCHES address)
        ../src/base/util/units.cc
        ../src/history/fill_plan.cc
        ../src/host/splitter/pending_map.cc
+       ../src/node/admin/groups_file.cc
        ../src/node/journal/*.cc
        ../src/host/nbd/negotiation.cc
        ../src/host/nbd/transmission.cc

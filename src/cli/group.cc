@@ -1,8 +1,6 @@
-#include <ranges>
-
 #include "base/util/names.h"
-#include "base/util/units.h"
 #include "cli/command.h"
+#include "cli/group_changes.h"
 #include "cli/group_filter.h"
 #include "cli/policy_options.h"
 #include "cli/report_text.h"
@@ -24,32 +22,6 @@ struct Options {
   bool yes = false;
 };
 
-bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
-  const auto is_covered = [&](const RetentionTier& old) {
-    return old.span <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
-             return tier.span >= old.span && old.every % tier.every == 0s;
-           });
-  };
-  return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);
-}
-
-std::string describe_loss(const GroupReport& report, const GroupPolicy& next) {
-  std::string text = fmt::format("This shortens the retention of {}.\n  Now:   {}\n  After: {}",
-                                 report.group.name, format_policy(report.group.policy), format_policy(next));
-  if (!report.log || !report.stored) return text;
-  const Retention& kept = report.stored->retention;
-  const Retention left = plan_retention(next, report.state(), kept, report.state().time, {});
-  const auto first = point_at_or_after(kept.all_since, report.state(), kept);
-  const size_t points_lost =
-      std::ranges::count_if(kept.points, [&](Timestamp point) { return !left.keeps(point); });
-  if (first && *first < left.all_since) {
-    text += fmt::format("\nThe moments from {} to {} are thinned out for good.", format_time(*first),
-                        format_time(left.all_since));
-  }
-  if (points_lost > 0) text += fmt::format("\n{} older points are lost for good.", points_lost);
-  return text + "\nPinned bookmarks stay.";
-}
-
 Task<ClusterReport> survey_group(Invocation& invocation, const std::string& group) {
   check_name("group", group);
   return survey(invocation.cluster(), {.group = group, .with_history = true, .patience = kPatience});
@@ -67,51 +39,33 @@ Task<> create(Invocation& invocation, const Options& options) {
   check_name("group", options.group);
   GroupInfo group{.id = {runtime().random() | 1}, .name = options.group};
   options.change(group.policy);
-  co_await with_warrant(invocation.cluster(), group.name, kPatience, [&](Warrant warrant) -> Task<> {
-    co_await invocation.cluster().call_any(CreateGroupRequest{group, warrant}, kPatience);
-  });
+  const std::vector<GroupChange> changes = {{std::nullopt, group}};
+  co_await carry_out(invocation.cluster(), changes);
   invocation.print(describe_policy(group), format_policy_of(group));
 }
 
-// Asks once, before it changes any. A group that fails stops no other.
+// Asks once, before it changes any.
 Task<> set(Invocation& invocation, const Options& options) {
-  constexpr size_t kGroupsAtOnce = 16;
   const bool is_one = options.patterns.size() == 1 && !is_pattern(options.patterns[0]);
   ClusterReport report =
       co_await (is_one ? survey_group(invocation, options.patterns[0])
                        : survey(invocation.cluster(), {.with_history = true, .patience = kPatience}));
   GroupFilter{options.patterns}.apply(report);
-  std::vector<GroupInfo> changed;
+  std::vector<GroupChange> changes;
   std::vector<std::string> losses;
   for (const GroupReport& each : report.groups) {
-    GroupPolicy& policy = changed.emplace_back(each.group).policy;
+    changes.push_back({each.group, each.group});
+    GroupPolicy& policy = changes.back().after.policy;
     options.change(policy);
     check_policy(policy);
     if (keeps_less(policy, each.group.policy)) losses.push_back(describe_loss(each, policy));
   }
   if (!losses.empty()) confirm(fmt::to_string(fmt::join(losses, "\n\n")), options.yes);
 
-  std::map<std::string, Error> failures;
-  co_await parallel_for(changed.size(), kGroupsAtOnce, [&](size_t i) -> Task<> {
-    try {
-      co_await with_warrant(invocation.cluster(), changed[i].name, kPatience, [&](Warrant warrant) -> Task<> {
-        const SetPolicyRequest request{report.groups[i].group, changed[i].policy, warrant};
-        co_await invocation.cluster().call_any(request, kPatience);
-      });
-    } catch (const Error& error) {
-      if (is_one) throw;
-      failures.emplace(changed[i].name, error);
-    }
-  });
-  if (!failures.empty()) {
-    const Error& first = failures.begin()->second;
-    throw Error(first.code(), "{} of {} groups were changed, but not {}: {}",
-                changed.size() - failures.size(), changed.size(), fmt::join(std::views::keys(failures), ", "),
-                first.what());
-  }
+  co_await carry_out(invocation.cluster(), changes);
   Json result = Json::array();
   std::vector<std::string> lines;
-  for (const GroupInfo& group : changed) {
+  for (const auto& [before, group] : changes) {
     result.push_back(describe_policy(group));
     lines.push_back(format_policy_of(group));
   }

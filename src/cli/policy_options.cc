@@ -1,26 +1,9 @@
 #include "cli/policy_options.h"
 
-#include "base/util/units.h"
 #include "node/admin/admin_service.h"
+#include "node/admin/groups_file.h"
 
 namespace varve::cli {
-namespace {
-
-std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
-  std::vector<RetentionTier> tiers;
-  if (texts == std::vector<std::string>{"none"}) return tiers;
-  for (const std::string& text : texts) {
-    const size_t colon = text.find(':');
-    if (colon == std::string::npos) {
-      throw Error(ErrorCode::kUsage, "--keep takes EVERY:FOR, such as 1h:30d, or else none alone; not {:?}",
-                  text);
-    }
-    tiers.push_back({parse_duration(text.substr(0, colon)), parse_duration(text.substr(colon + 1))});
-  }
-  return tiers;
-}
-
-}  // namespace
 
 PolicyChange add_policy_options(CLI::App& command) {
   struct Typed {

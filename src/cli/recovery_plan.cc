@@ -1,25 +1,25 @@
 #include "cli/recovery_plan.h"
 
-#include <toml++/toml.h>
-
 #include "base/util/names.h"
 #include "base/util/units.h"
-#include "config/suggestion.h"
 #include "config/text.h"
+#include "config/toml_reader.h"
 
 namespace varve::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-class PlanReader {
+class PlanReader : TomlReader {
  public:
-  explicit PlanReader(const fs::path& file) { plan_.folder = fs::absolute(file).parent_path(); }
+  RecoveryPlan load(const fs::path& file) {
+    plan_.folder = fs::absolute(file).parent_path();
+    read(read_text_file(file), file.string(), [this](const toml::table& top) { read_top(top); });
+    return plan_;
+  }
 
-  // Of what it has read last.
-  size_t line() const { return line_; }
-
-  RecoveryPlan read(const toml::table& top) {
+ private:
+  void read_top(const toml::table& top) {
     allow_only(top, {"kit", "standby", "socket", "protect", "group"});
     if (const auto kit = text(top, "kit")) plan_.kit = plan_.folder / *kit;
     if (const auto standby = text(top, "standby")) plan_.standby = plan_.folder / *standby;
@@ -30,10 +30,8 @@ class PlanReader {
     if (groups == nullptr || !groups->is_array_of_tables())
       throw Error(ErrorCode::kUsage, "begin each group with a line [[group]]");
     for (const toml::node& group : *groups) plan_.groups.push_back(read_group(*group.as_table()));
-    return plan_;
   }
 
- private:
   PlannedGroup read_group(const toml::table& table) {
     allow_only(table, {"name", "point", "disks", "start", "health", "stop", "timeout"});
     PlannedGroup group{text(table, "name").value_or("")};
@@ -52,7 +50,7 @@ class PlanReader {
         group.disks[std::string(volume.str())] = path;
       }
     }
-    line_ = table.source().begin.line;
+    look_at(table);
     if (plan_.standby.empty() ? group.disks.empty() : table.contains("disks")) {
       throw Error(ErrorCode::kUsage,
                   "either the plan has standby = \"DIR\", or each group has disks = {{VOLUME = \"PATH\"}}");
@@ -60,42 +58,11 @@ class PlanReader {
     return group;
   }
 
-  void allow_only(const toml::table& table, const std::vector<std::string>& keys) {
-    for (const auto& [key, value] : table) {
-      line_ = key.source().begin.line;
-      if (std::ranges::count(keys, key.str()) == 0)
-        throw Error(ErrorCode::kUsage, "{:?} does not belong here{}", key.str(), suggestion(key.str(), keys));
-    }
-    line_ = table.source().begin.line;
-  }
-
-  std::optional<std::string> text(const toml::table& table, std::string_view key) {
-    const toml::node* value = table.get(key);
-    if (value == nullptr) return std::nullopt;
-    line_ = value->source().begin.line;
-    std::string found = value->value_or("");
-    if (found.empty() || found.find('\0') != std::string::npos)
-      throw Error(ErrorCode::kUsage, "{:?} needs some text, in quotes", key);
-    return found;
-  }
-
   RecoveryPlan plan_;
-  size_t line_ = 1;
 };
 
 }  // namespace
 
-RecoveryPlan load_recovery_plan(const fs::path& file) {
-  const std::string text = read_text_file(file);
-  PlanReader reader(file);
-  try {
-    return reader.read(toml::parse(text));
-  } catch (const toml::parse_error& error) {
-    throw Error(ErrorCode::kUsage, "{}:{}: this is not valid TOML: {}", file.string(),
-                error.source().begin.line, error.description());
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kUsage, "{}:{}: {}", file.string(), reader.line(), error.what());
-  }
-}
+RecoveryPlan load_recovery_plan(const fs::path& file) { return PlanReader().load(file); }
 
 }  // namespace varve::cli

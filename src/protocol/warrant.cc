@@ -33,9 +33,13 @@ Task<> with_warrant(ClusterClient& cluster, std::string subject, Duration patien
   }
 }
 
-Task<Warrant> take_warrant(Kv& kv, std::string subject) {
+uint16_t warrant_slot(std::string subject) {
   const uint16_t first = is_open_to_operators(subject) ? kSlotsOfAKind : 0;
-  const auto slot = static_cast<uint16_t>(first + (checksum(Bytes(std::move(subject))) % kSlotsOfAKind));
+  return static_cast<uint16_t>(first + (checksum(Bytes(std::move(subject))) % kSlotsOfAKind));
+}
+
+Task<Warrant> take_warrant(Kv& kv, std::string subject) {
+  const uint16_t slot = warrant_slot(std::move(subject));
   const std::optional<Revision> revision = co_await kv.commit({.changes = {{warrant_key(slot), Bytes()}}});
   co_return Warrant{slot, revision.value()};
 }

@@ -24,6 +24,9 @@ inline std::string bookmark_subject(const std::string& group, const std::string&
 inline std::string drill_subject(const std::string& group) { return group + "@"; }
 inline bool is_open_to_operators(std::string_view subject) { return subject.find('@') != std::string::npos; }
 
+// The warrant of one subject serves for all that share its slot.
+uint16_t warrant_slot(std::string subject);
+
 struct TakeWarrantRequest {
   static constexpr std::string_view kMethod = "admin.take_warrant";
   using Reply = Warrant;

@@ -26,10 +26,15 @@ def enrol(lab, role, name, *arguments):
 
 def test_each_role_may_do_its_part_and_no_more(lab):
     roles = {role: enrol(lab, role, f"a-{role}") for role in ("host", "viewer", "operator")}
+    groups = lab.dir / "groups.toml"
+    groups.write_text('[[group]]\nname = "by-role"')
     for command, allowed in {
         ("status",): {"viewer", "operator"},
         ("group", "show", "g"): {"viewer", "operator"},
         ("bookmark", "list", "g"): {"viewer", "operator"},
+        ("export",): {"viewer", "operator"},
+        ("apply", groups, "--dry-run"): {"viewer", "operator"},
+        ("apply", groups): set(),
         ("token",): {"viewer", "operator"},
         ("token", "--role", "operator"): {"operator"},
         ("restore", "g@b", "--to", lab.dir / "by-role"): {"operator"},

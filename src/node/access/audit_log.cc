@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/util/sealed.h"
 #include "clients/etcd/table.h"
 #include "clients/net/role.h"
@@ -15,6 +17,7 @@ constexpr SealedKind kPending{"varve audit", 1};
 constexpr size_t kMostEntries = 20'000;
 constexpr size_t kLongestDetail = 500;
 constexpr size_t kTrimEvery = 100;
+constexpr size_t kMostInACommit = 100;
 constexpr Duration kWaitForEtcd = 300ms;
 constexpr Duration kWaitForDisk = 1s;
 
@@ -59,11 +62,13 @@ Task<> AuditLog::record(Identity who, std::string action, std::string detail) {
 Task<> AuditLog::store_pending() {
   while (true) {
     while (pending_.empty()) co_await changed_.wait();
-    const KvChange oldest{pending_.begin()->first, encode(pending_.begin()->second)};
-    co_await kv_.commit({.changes = {oldest}});
-    pending_.erase(oldest.key);
+    KvTransaction oldest;
+    for (const auto& [key, entry] : pending_ | std::views::take(kMostInACommit))
+      oldest.changes.push_back({key, encode(entry)});
+    co_await kv_.commit(oldest);
+    for (const KvChange& stored : oldest.changes) pending_.erase(stored.key);
     changed_.notify();
-    if (runtime().random() % kTrimEvery == 0) co_await trim();
+    if (runtime().random() % kTrimEvery < oldest.changes.size()) co_await trim();
   }
 }
 
@@ -91,7 +96,7 @@ Task<> AuditLog::trim() {
   const KvListing listing = co_await kv_.list(kPrefix);
   for (size_t next = 0; next + kMostEntries < listing.entries.size();) {
     KvTransaction oldest;
-    while (oldest.changes.size() < kTrimEvery && next + kMostEntries < listing.entries.size()) {
+    while (oldest.changes.size() < kMostInACommit && next + kMostEntries < listing.entries.size()) {
       oldest.changes.push_back({listing.entries[next++].key});
     }
     co_await kv_.commit(oldest);
