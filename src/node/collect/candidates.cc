@@ -8,8 +8,8 @@ namespace varve {
 namespace {
 
 // A pack is stored again once at most this share of it is needed. The first time costs it its use as a base.
-// It has few versions, so the last ones wait for more to gain.
-constexpr std::array<double, kMaxPackVersion> kWorthHollowing = {0.75, 0.85, 0.85, 0.8, 0.7, 0.5, 0.25};
+// It has few versions, so the last ones wait for more to gain. The very last is kept for healing.
+constexpr std::array<double, kMaxPackVersion - 1> kWorthHollowing = {0.75, 0.85, 0.85, 0.7, 0.5, 0.25};
 constexpr uint64_t kLeastGain = 16 * kKiB;
 
 // A smaller loss since a pack was examined would change little.
@@ -98,7 +98,7 @@ class Chooser {
 }  // namespace
 
 bool pays_to_hollow(const PackFacts& facts, double share, const Economy& economy) {
-  return facts.version < kMaxPackVersion && !facts.is_unreadable &&
+  return facts.version < kWorthHollowing.size() && !facts.is_unreadable &&
          share <= kWorthHollowing.at(facts.version) && (1 - share) * facts.size >= kLeastGain &&
          economy.pays(share, facts.size);
 }

@@ -322,8 +322,11 @@ Task<std::map<PackId, Damage>> Collection::compare_listing(ObjectSet expected) {
     found[id] = {key, fmt::format("{} is missing from the store", key)};
   }
   expected &= stock_.resized();
-  for (const auto& [pack, why] : co_await answer_verify(parts_.bucket, {expected.encode()}))
+  for (const auto& [pack, why] : co_await answer_verify(parts_.bucket, {expected.encode()})) {
     found[pack] = {pack_key(pack), why};
+    expected.remove(pack);
+  }
+  co_await reenter(expected);  // Healing has stored their last version again.
   co_return found;
 }
 

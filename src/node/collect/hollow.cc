@@ -100,6 +100,7 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
 // two requests. So only a single answer shows that one disk has both versions: a listing, which may be late,
 // or else its verdict on both.
 Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
+  invariant(old < made, "a version is replaced by a higher one");
   const std::vector<std::string> keys = {pack_key(pack, old), pack_key(pack, made)};
   const Instant began = now();
   bool has_asked = false;

@@ -18,7 +18,7 @@ constexpr size_t kMostResults = 100'000;
 constexpr size_t kMostToScrub = 100'000;
 constexpr size_t kScrubbedAtOnce = 16;
 
-// Each upload that fails takes one of a pack's few versions, and healing needs one too.
+// Each upload that fails takes one of a pack's few versions, and without one its dead bytes stay.
 constexpr uint32_t kTriesOfUpkeepNode = 2;
 
 }  // namespace
@@ -106,12 +106,13 @@ Task<> PackQueue::confirm_right_to_hollow(const HollowJob& job) {
 
 Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   ObjectStore& store = parts_.bucket.store;
-  Allotment allotment = co_await allot_version(parts_.kv, job.pack, job.version);
   const Cells wanted(decode_bitmap(job.cells));
   Hollowed result{job.pack, job.version, job.size, wanted.count()};
+  const auto allotted = co_await allot_to_hollowing(parts_.kv, job.pack, job.version);
+  if (!allotted) co_return result;
+  Allotment allotment = *allotted;
   bool is_sent = false;
   const auto attempt = [&]() -> Task<> {
-    if (allotment.version > kMaxPackVersion) co_return;
     const bool may_delegate = allotment.version <= job.version + kTriesOfUpkeepNode;
     if (!may_delegate && job.needs_upkeep_node)
       throw Error(ErrorCode::kFailed,

@@ -92,7 +92,7 @@ class Rebuild {
     }
     if (!co_await make_room()) co_return false;
     const uint32_t used = co_await highest_version(id);
-    if (used >= kMaxPackVersion) co_return false;
+    if (used >= kMaxPackVersion && used < kLastIsHealings) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
     const Roots roots = co_await load_roots(parts_.kv);
     SalvagedPack pack(parts_, id);
@@ -103,7 +103,7 @@ class Rebuild {
     std::set<PackId> leaning;
     // A later version may itself have been rebuilt without its end.
     const bool is_whole = co_await keep_own_frames(pack) && measured_.at(id) == 0 && !pack.has_holes();
-    if (!is_whole && !co_await survey(pack, roots, leaning)) co_return false;
+    if (!is_whole && !co_await survey(pack, used >= kMaxPackVersion, roots, leaning)) co_return false;
     size_t level = 0;
     for (const PackId other : leaning) {
       if (!co_await plan(other)) co_return false;
@@ -146,7 +146,7 @@ class Rebuild {
   }
 
   // Returns whether it is known that no point names what `pack` lacks. Adds the packs that may copy that.
-  Task<bool> survey(SalvagedPack& pack, const Roots& roots, std::set<PackId>& leaning) {
+  Task<bool> survey(SalvagedPack& pack, bool overwrites, const Roots& roots, std::set<PackId>& leaning) {
     Marks named(kMiB, 0);
     ObjectSet lost;
     bool has_all = true;
@@ -168,8 +168,9 @@ class Rebuild {
     co_await for_each_object(others, kPacksAtOnce, [&](PackId other) -> Task<> {
       if (!trace.unreadable.contains(other) && co_await leans_on_holes(other, pack)) leaning.insert(other);
     });
-    // Without its directory, the pack may lack an end that only an unreadable object knows of.
-    const ObjectSet given_up = pack.has_holes() ? ObjectSet() : long_lost_;
+    // Without its directory, the pack may lack an end that only an unreadable object knows of. That
+    // can be had again only from a version that is not overwritten.
+    const ObjectSet given_up = pack.has_holes() || overwrites ? ObjectSet() : long_lost_;
     // Copies lead to older packs.
     for (const auto& [other, why] : trace.unreadable) {
       const bool may_lean = other.writer == pack.id().writer ? other > pack.id() : named.contains(other);
@@ -209,11 +210,12 @@ class Rebuild {
     ObjectStore& store = parts_.bucket.store;
     // The note goes first, so a store that takes no writes uses up no versions.
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
-    const uint32_t made = (co_await allot_version(parts_.kv, pack, ready.used)).version;
-    if (made > kMaxPackVersion) co_return false;
+    const auto allotted = co_await allot_to_healing(parts_.kv, pack, ready.used);
+    if (!allotted) co_return false;
+    const uint32_t made = *allotted;
     co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
     if (measured_.contains(pack)) {
-      replacements_.begin(pack, measured_.at(pack), made);
+      if (measured_.at(pack) < made) replacements_.begin(pack, measured_.at(pack), made);
       co_return true;
     }
     try {

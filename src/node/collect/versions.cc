@@ -1,6 +1,7 @@
 #include "node/collect/versions.h"
 
 #include "base/runtime/runtime.h"
+#include "stored/pack/pack_file.h"
 
 namespace varve {
 namespace {
@@ -54,23 +55,35 @@ Task<> drop_used(Kv& kv, const ObjectSet& doomed) {
   }
 }
 
+// A version enters its row before its allotment goes, so this and last_version() read the row last.
+Task<std::optional<Allotment>> allot(Kv& kv, PackId pack, uint32_t stored, uint32_t highest) {
+  while (true) {
+    const auto [allotted, revision] = co_await load<Allotted>(kv, key_of(pack));
+    const uint32_t version = std::max(stored, allotted.second) + 1;
+    if (version > highest) co_return std::nullopt;
+    const Allotted next(pack, version == kMaxPackVersion ? kLastIsHealings : version);
+    const auto taken = co_await replace(kv, key_of(pack), revision, next);
+    if (!taken) continue;
+    stored = co_await highest_used(kv, pack);
+    if (version > stored) co_return Allotment{pack, version, allotted.second, *taken};
+  }
+}
+
 }  // namespace
 
-// A version enters its row before its allotment goes, so these two read the row last.
 Task<uint32_t> last_version(Kv& kv, PackId pack) {
   const uint32_t allotted = (co_await load<Allotted>(kv, key_of(pack))).value.second;
   co_return std::max(allotted, co_await highest_used(kv, pack));
 }
 
-Task<Allotment> allot_version(Kv& kv, PackId pack, uint32_t stored) {
-  while (true) {
-    const auto [allotted, revision] = co_await load<Allotted>(kv, key_of(pack));
-    const uint32_t version = std::max(stored, allotted.second) + 1;
-    const auto taken = co_await replace(kv, key_of(pack), revision, Allotted(pack, version));
-    if (!taken) continue;
-    stored = co_await highest_used(kv, pack);
-    if (version > stored) co_return Allotment{pack, version, allotted.second, *taken};
-  }
+Task<std::optional<Allotment>> allot_to_hollowing(Kv& kv, PackId pack, uint32_t stored) {
+  return allot(kv, pack, stored, kMaxPackVersion - 1);
+}
+
+Task<std::optional<uint32_t>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored) {
+  if (const auto allotment = co_await allot(kv, pack, stored, kMaxPackVersion)) co_return allotment->version;
+  if (co_await last_version(kv, pack) < kLastIsHealings) co_return std::nullopt;
+  co_return kMaxPackVersion;
 }
 
 Task<bool> claim_version(Kv& kv, Allotment& allotment) {

@@ -1,6 +1,9 @@
 // No key is written twice, so a pack's next version is allotted in etcd. The allotment stays there for as
 // long as that version may yet land. A stored version may be lost, so the store cannot say which keys have
 // been used: its number then stays in etcd too, until the pack is deleted for good.
+//
+// So each upload that fails takes a version. But the last is healing's alone, which may store it any number of
+// times: whichever of those uploads lands last copies from nothing, and serves every point.
 #pragma once
 
 #include "clients/etcd/table.h"
@@ -15,11 +18,15 @@ struct Allotment {
   Revision revision;
 };
 
+// In place of the last version's number, once healing has taken it. Earlier releases take it for too high.
+constexpr uint32_t kLastIsHealings = 1U << 30;
+
 // The highest version that is allotted or has been stored. Zero if etcd knows of none.
 Task<uint32_t> last_version(Kv& kv, PackId pack);
 
-// The version after `stored` and after any that etcd knows of. It may be past the last.
-Task<Allotment> allot_version(Kv& kv, PackId pack, uint32_t stored);
+// The version after `stored` and after any that etcd knows of. Nothing if none is left for that purpose.
+Task<std::optional<Allotment>> allot_to_hollowing(Kv& kv, PackId pack, uint32_t stored);
+Task<std::optional<uint32_t>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored);
 
 // Call it once the content is fixed. False if a later version has been allotted, or if this one was claimed
 // before this process went back to a snapshot with its memory.

@@ -9,13 +9,13 @@ namespace {
 enum class Harm : uint8_t { kLoss, kRottenFrame, kRottenDirectory };
 constexpr std::array kHarms = {Harm::kLoss, Harm::kRottenFrame, Harm::kRottenDirectory};
 
-// One pack, of which a pinned bookmark needs half. No key of a pack may be written twice.
+// One pack, of which a pinned bookmark needs half. No key of a pack but its last may be written twice.
 class Story {
  public:
   Story(Site& its_site, sim::SimStore& its_store) : site(its_site), store(its_store) {
     store.observe([written = std::set<std::string>()](const std::string& put,
                                                       const std::optional<Bytes>& content) mutable {
-      if (content && put.starts_with("packs/")) EXPECT_TRUE(written.insert(put).second) << put;
+      if (content && put.starts_with("packs/") && !put.ends_with(fmt::format(".{}", kMaxPackVersion))) EXPECT_TRUE(written.insert(put).second) << put;
     });
   }
 
@@ -44,6 +44,14 @@ class Story {
     } else {
       store.damage(key, how == Harm::kRottenFrame ? 100 : store.objects().at(key).size() - 12);
     }
+  }
+
+  // Until the hook is cleared.
+  void fail_uploads() {
+    site.hook = [](Request request) -> Task<> {
+      if (puts_a_version(request)) throw Error(ErrorCode::kDenied, "AccessDenied");
+      co_return;
+    };
   }
 
   Task<> expect_cure() {
@@ -150,12 +158,49 @@ TEST(RebuildVersions, EtcdNeedNotKnowOfTheHollowing) {
   }
 }
 
-TEST(RebuildVersions, DamageToTheLastVersionIsReportedAndItIsKept) {
+TEST(RebuildVersions, FailedUploadsDoNotUseThemUp) {
+  for (const bool of_hollowing : {true, false}) {
+    SCOPED_TRACE(of_hollowing);
+    tell([&](Story& story) -> Task<> {
+      story.fail_uploads();
+      for (uint32_t round = 0; round < 2 * kMaxPackVersion && of_hollowing; ++round)
+        co_await failure_of(story.site.collect());
+      story.harm(Harm::kRottenFrame);
+      for (uint32_t round = 0; round < 2 * kMaxPackVersion && !of_hollowing; ++round)
+        co_await failure_of(story.site.check());
+      story.site.hook = {};
+      EXPECT_EQ(story.versions(), std::vector{0U});
+      co_await story.expect_cure();
+      EXPECT_EQ(story.versions(), std::vector{kMaxPackVersion});
+      co_await story.expect_one_version_after_collections();
+    });
+  }
+}
+
+TEST(RebuildVersions, HealingStoresTheLastAgainAndAnEarlierUploadOfItMayLandLate) {
   tell([](Story& story) -> Task<> {
     for (uint32_t version = 0; version < kMaxPackVersion; ++version) {
       story.harm(Harm::kRottenFrame);
       co_await story.expect_cure();
     }
+    const std::string key = pack_key(story.pack, kMaxPackVersion);
+    const Bytes earlier = story.store.objects().at(key);
+    for (const Harm harm : kHarms) {
+      story.harm(harm);
+      co_await story.expect_cure();
+      co_await story.expect_one_version_after_collections();
+    }
+    story.store.objects()[key] = earlier;
+    co_await story.expect_one_version_after_collections();
+  });
+}
+
+// As if an earlier release had hollowed it for the seventh time.
+TEST(RebuildVersions, DamageToALastVersionThatIsNotHealingsIsReportedAndItIsKept) {
+  tell([](Story& story) -> Task<> {
+    co_await story.hollow();
+    auto& objects = story.store.objects();
+    objects[pack_key(story.pack, kMaxPackVersion)] = objects.extract(pack_key(story.pack, 1)).mapped();
     story.harm(Harm::kRottenFrame);
     const CheckReport report = co_await story.site.check();
     EXPECT_TRUE(report.damage.at(0).cure.empty());
