@@ -151,7 +151,7 @@ The `RebuildVersions` tests lose or spoil a hollowed and a healed pack, bring ol
 
 What is left:
 
-- Healing and hollowing share seven versions, and an upload that fails uses one up. After the last, damage is reported, and only the present is healed, from the primary.
+- Healing and hollowing shared seven versions, and an upload that failed used one up. [The last is now healing's](upkeep.md#failed-uploads-and-the-last-version).
 - Only segments say where a write lay in a pack. Once thinning has dropped them, the journals are of no use, whether the pack was hollowed or not. This is by reading.
 - If an earlier release or cluster hollowed the pack and every version is lost, only the note is left, so the rebuild takes version 7. That key was used only if all seven were. Either content then serves every point.
 - A pack may be rebuilt without its end, once a timeline object has been lost for two checks. If both come back, readers still take the higher version, unless the lower is 0. A check rebuilds it again if it can, and `gc` names both.

@@ -83,3 +83,23 @@ That is two small reads every 2 s, and a listing each minute. While the store is
 
 A model tester found two holes in the proof. A node with keys that only read passed it, and its failed uploads used up all seven versions of a pack in 100 s, after which rot there could not be healed.
 So the probe has it write too, and it gets two tries at a pack. And the proof outlived a restart onto another bucket, so a sound one was called damaged. Now a process works only once it has passed a probe itself.
+
+## Failed uploads and the last version
+
+An upload that has failed may still land, so its key was never used again. Two tries for the upkeep node mended one case of that. A node's own failed uploads, a crash after the allotment, and healing's failed uploads each still took a version.
+`RebuildVersions.FailedUploadsDoNotUseThemUp` refuses the uploads of fourteen collections, or of fourteen checks. The pack was then not healed, though the journals had its writes.
+
+| Option | |
+| --- | --- |
+| Give the version back if the store has refused | An earlier try of the same request may have timed out, and a timeout or a crash proves nothing |
+| Send the same bytes again | They die with the process. They cannot be made again: nonces are random, and the journals move on |
+| Keep some versions for healing | Its own failures use those up |
+| More versions | A new format, and a reader asks for each. Any number runs out |
+| Let anyone use a failed key again | A hollowed version could land on a healed one. It copies from bases that may have been deleted since |
+| **Hollowing never takes the last version, and healing may store that any number of times** | Built |
+
+What healing uploads copies from nothing, and was shown to serve every point after the pack was condemned. From then on its needs only shrink. So it does not matter which of those uploads lands last. No late deletion can hit it either, since only a lower version is ever replaced.
+Healing marks the last version as its own in etcd, with a number that earlier releases take for too high. A last version without that mark is still never overwritten: one that an earlier release hollowed, or that the cluster before an `adopt` stored.
+
+This also ended the limit of seven cures for a pack, so the test of that limit now has a last version without the mark. The cost is one hollowing in seven, and we left out the step at 80%. Its effect on space was not measured.
+A pack that lacks its end, because a timeline object was given up, never overwrites the last version. The ledger now reads a directory again when a sound pack has another size, or each listing would have had it downloaded.

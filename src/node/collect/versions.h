@@ -2,8 +2,8 @@
 // long as that version may yet land. A stored version may be lost, so the store cannot say which keys have
 // been used: its number then stays in etcd too, until the pack is deleted for good.
 //
-// So each upload that fails takes a version. But the last is healing's alone, which may store it any number of
-// times: whichever of those uploads lands last copies from nothing, and serves every point.
+// So each upload that fails takes a version. But the last is healing's alone, which may store it any number
+// of times: whichever of those uploads lands last copies from nothing, and serves every point.
 #pragma once
 
 #include "clients/etcd/table.h"

@@ -15,7 +15,8 @@ class Story {
   Story(Site& its_site, sim::SimStore& its_store) : site(its_site), store(its_store) {
     store.observe([written = std::set<std::string>()](const std::string& put,
                                                       const std::optional<Bytes>& content) mutable {
-      if (content && put.starts_with("packs/") && !put.ends_with(fmt::format(".{}", kMaxPackVersion))) EXPECT_TRUE(written.insert(put).second) << put;
+      if (content && put.starts_with("packs/") && !put.ends_with(fmt::format(".{}", kMaxPackVersion)))
+        EXPECT_TRUE(written.insert(put).second) << put;
     });
   }
 
