@@ -1,11 +1,9 @@
 #include "cli/standby_report.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
-#include "base/runtime/offload.h"
 #include "base/util/units.h"
+#include "cli/metrics_file.h"
 #include "cli/protect_command.h"
 #include "cli/restore_groups.h"
 #include "node/web/metrics_page.h"
@@ -73,12 +71,7 @@ Task<> write_standby_metrics(const StandbyGroups& groups, Duration delay, std::f
                present - delay - status.held->time);
     }
   }
-  co_await offload(Pool::kBlocking, [&] {
-    const Descriptor draft(std::filesystem::path(file) += ".new", O_WRONLY | O_CREAT | O_TRUNC);
-    draft.write_from(as_view(page.text()), 0);
-    if (::fchmod(draft.number(), 0644) != 0 || ::rename(draft.path().c_str(), file.c_str()) != 0)
-      throw_errno("cannot replace " + file.string());
-  });
+  co_await write_metrics_file(std::move(file), page.text());
 }
 
 }  // namespace varve::cli
