@@ -63,13 +63,35 @@ So most of it is the comparison itself, which reads the data of a partly overwri
 | `wait --checked` passed after a failed check | It exits with 4 |
 | A device was only sampled, so data past 64 MiB was overwritten | All of it is read first, so the start on a device grows with its size. Reading each range just before it is filled would keep the quick start. But the application would already have written on the wrong disk, and after a crash an unacknowledged write would look like another's data |
 | `status` did not show a failed check, and nothing told of a gap over a fill's point | Work that ends badly keeps its pin, and is the splitter's trouble until that is unpinned. So the warning outlasts restarts and can be dismissed, with nothing new stored |
-| A half-filled disk was served from a new state directory once its volume was retired | The fill's pin refuses it. [Not for a clone](bugs/retired-half-clone-is-served.md) |
+| A half-filled disk was served from a new state directory once its volume was retired | [Marks in its bytes](bugs/retired-half-clone-is-served.md) refuse it |
+
+## An operator's second acts
+
+[More faults](second-runs.md) followed, some from the mends above. Each mend had guessed what the operator had done.
+
+| The guess | How it failed | The rule now |
+| --- | --- | --- |
+| A half-filled disk is known by its identity in the log, by the note of another disk, or by a pin | Each can be retired, emptied or unpinned, and none follows a copy | [The disk says so itself](bugs/retired-half-clone-is-served.md) |
+| With `--fill` given, a changed disk whose sampled pages are zeros has been emptied | A sparse file that was touched was refused. Without the option, an emptied one was served | A changed disk with no data at all is another disk, whatever the options. Like any other it must hold `latest`. The search ends at the first data |
+| A volume was added later if another's note has the same `--from` | A clone's claim names its volume, so no two are the same | The state directory records which volumes the act named |
+| A protected volume's history has every write | The log knows nothing of an unreported bypass | The refusal always says to keep the disk |
+| A point that is in no gap when its fill ends never will be | A stopped source reports an outside write at its next start | The pin lasts as long as a lapse can reach back, by the bounds that `lapse()` uses |
+| `latest` or a bookmark cannot be judged against a standby without the store | A leftover service released the standby | A claim that has been used is in the past |
+
+We considered serving a touched, half-filled disk whose marks still stand. But an earlier copy of it that is written back in place has them too, and lacks ranges that the map calls filled.
+
+Keeping the `fill-` pin itself was tried earlier. A clone of a stopped source would then have kept that source from being deleted for good, so the pin changes its name.
+Treating the gap as a failed check would have put the verdict in the log, but it copies the volume again for nothing, and a clone in its first copy can hold no verdict.
+
+Writing down what an act had meant showed a wrong answer that no tester had met. **Each volume resolved `latest` or `-1h` for itself**, so a clone of a running group could be of no one moment.
+With a counter written in turn to three volumes, and one of them started a second late, the clone held 1290, 1291 and 1904. The first volume's position now holds for the others.
+A volume's own `latest` is exempt: one that moves to this host next year must not go back to today.
 
 ## What is left
 
 - A map whose last entry has rotted looks like one that a power cut tore. If the note is older than that entry too, the fill overwrites one acknowledged write. History has it, and the comparison after the crash opens a gap and pins the moment before.
-- With an empty state directory, nothing knows a copy of a half-filled disk, nor the disk itself once its volume has been retired, if it is a clone or its pin is gone.
-- A gap that is found over a point after its fill has ended is not reported for the filled disk.
+- Each host of a clone resolves `latest` or `-1h` for itself.
+- A `filled-` pin stays until it is unpinned, if its splitter never runs again.
 - After a site's power cut, a recheck reads what each write replaces. During a fill such a write then waits for the store.
 - A clone has no point until its first copy ends.
 - A fill needs a cluster. After losing a site, `adopt` comes first.

@@ -7,7 +7,7 @@
 #include "base/io/descriptor.h"
 #include "base/util/units.h"
 #include "history/point.h"
-#include "host/splitter/replica.h"
+#include "host/splitter/lineage.h"
 
 namespace varve::cli {
 namespace {
@@ -22,6 +22,19 @@ std::string with_zone(const std::string& text) {
   const Point point = parse_point(text);
   const auto* time = std::get_if<Timestamp>(&point);
   return time == nullptr ? text : format_time(*time);
+}
+
+// The splitter reports a note that cannot be read.
+splitter::Note read_note(const std::filesystem::path& state, const splitter::VolumeName& name) {
+  for (const char* copy : {"", ".spare"}) {
+    try {
+      const Descriptor file(state / fmt::format("{}@{}.note{}", name.group, name.volume, copy), O_RDONLY);
+      return splitter::open_note(file.read(0, file.size()));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) break;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -78,6 +91,21 @@ void create_missing_files(const Claims& claims, const std::map<std::string, std:
     Descriptor(whole, O_RDWR | O_CREAT | O_EXCL).sync();
     Descriptor(whole.parent_path(), O_RDONLY | O_DIRECTORY).sync();
   }
+}
+
+Claims claims_for_standby(Claims claims, Timestamp supersedes_until,
+                          const std::map<std::string, std::string>& paths,
+                          const std::filesystem::path& state) {
+  Claims past;
+  for (const auto& [volume, path] : paths) {
+    const auto name = splitter::VolumeName::parse(volume);
+    const splitter::Note note = read_note(state, name);
+    const std::optional<std::string> point = splitter::point_named_for(claims, name);
+    if (point ? note.claim == splitter::sum_of_claim(*point) : note.clean.in_log > supersedes_until)
+      past[name.group] = point && point->starts_with("position:") ? *point : "position:0";
+  }
+  past.merge(claims);
+  return past;
 }
 
 }  // namespace varve::cli

@@ -76,7 +76,7 @@ Task<> serve(Invocation& invocation, const Options& options, service::Station& s
   if (!options.replace) co_await station.start();
   std::vector<std::string> names;
   for (const auto& [name, primary] : station.primaries) {
-    if (primary->file()) names.push_back(name);
+    if (primary->file() && !announcer.has_failed(name)) names.push_back(name);
   }
   try {
     invocation.print({{"listen", options.server.listen}, {"exports", names}}, "");
@@ -105,7 +105,9 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   if (!options.from.empty() || !options.supersede.empty()) {
     const auto disks = std::views::values(settings.paths);
-    co_await standby::release_disks({disks.begin(), disks.end()}, settings.splitter.claims);
+    const Claims claims = claims_for_standby(settings.splitter.claims, settings.splitter.supersedes_until,
+                                             settings.paths, options.state);
+    co_await standby::release_disks({disks.begin(), disks.end()}, claims);
   }
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);

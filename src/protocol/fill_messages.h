@@ -1,22 +1,20 @@
-// What a splitter asks about a fill that neither its state directory nor the log remembers.
+// What `varve wait --filled` asks once a group's fills have ended.
 #pragma once
 
-#include <optional>
-#include <string>
-#include <string_view>
+#include "protocol/origin_messages.h"
 
 namespace varve {
 
 struct FillPin {
-  std::optional<std::string> bookmark;
+  std::string user;  // As in PinOriginRequest.
+  Origin origin;     // Only its group, time and bookmark.
 };
 
-// Finds the pin of the caller's unfinished fill of that volume, from a point of its group. Any node answers.
-struct FindFillPinRequest {
-  static constexpr std::string_view kMethod = "history.find_fill_pin";
-  using Reply = FillPin;
-  std::string group;
-  std::string user;  // As in PinOriginRequest.
+// Finds the pins that those volumes' fills still have. A clone's is in another group. Any node answers.
+struct FindFillPinsRequest {
+  static constexpr std::string_view kMethod = "history.find_fill_pins";
+  using Reply = std::vector<FillPin>;
+  std::map<std::string, std::string> hosts;  // By user.
 };
 
 }  // namespace varve

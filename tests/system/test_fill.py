@@ -4,8 +4,8 @@ import os
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from subprocess import TimeoutExpired
 
 import nbd
 import pytest
@@ -69,6 +69,10 @@ def see_to_trouble(lab, host, words):
     wait_until(lambda: len(lab.json("bookmark", "list", "g")) == 1 and not trouble(lab), "both to go")
 
 
+def without_claim(host):
+    return [word for word in host.command if word not in ("--from", "g@b", "g@latest", "--fill")]
+
+
 def refusal(lab, host, *command):
     before = lab.primary("g/v").read_bytes()
     said = run(*(command or host.command), expect=2, timeout=120, **host.options).stderr
@@ -122,7 +126,7 @@ def test_a_fill_takes_no_disk_with_data_and_no_start_takes_half_a_fill(lab):
     advice = refusal(lab, host)
     shutil.rmtree(state)
     assert "only an empty disk" in refusal(lab, host)
-    plain = [word for word in host.command if word not in ("--from", "g@b", "--fill")]
+    plain = without_claim(host)
     assert "half filled" in refusal(lab, host, *plain, "--supersede", "2200-01-01T00:00:00Z")
     assert "--from" in refusal(lab, host, *plain, "--fill")
     lab.primary("g/v").write_bytes(bytes(70 * MiB) + b"far in" + bytes(2 * MiB))
@@ -148,8 +152,11 @@ def test_a_disk_that_was_emptied_or_copied_is_never_served(lab, end):
     content, disk = lose_a_volume(lab), lab.primary("g/v")
     consent = ("--supersede", "2200-01-01T00:00:00Z")
 
+    copy = disk.with_name("copy")
+
     def end_and_empty(host):
         getattr(host, end)()
+        shutil.copy(disk, copy)
         for size in (0, SIZE):
             os.truncate(disk, size)
 
@@ -160,41 +167,122 @@ def test_a_disk_that_was_emptied_or_copied_is_never_served(lab, end):
     lab.set_store(bandwidth=FAST)
     for more in ((), (), consent):
         assert "half filled" in refusal(lab, host, *host.command, *more)
-    shutil.copy(disk.rename(disk.with_name("moved")), disk)
+    copy.rename(disk)
     assert "half filled" in refusal(lab, host, *host.command, *consent)
 
+    disk.unlink()
     host = lab.protect("g/v", holds="g@latest", fill=True, state=state)
     lab.wait("g", "filled")
     end_and_empty(host)
     for _ in range(2):
         assert "looks empty" in refusal(lab, host)
+    assert "looks empty" in refusal(lab, host, *without_claim(host))
     assert image(lab, "g@latest") == content
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="retired-half-clone-is-served")
-
-
-@pytest.mark.parametrize("group", ["g", pytest.param("copy", marks=FORGOTTEN)])
-def test_half_a_fill_is_refused_after_its_volume_is_retired(lab, group):
+@pytest.mark.parametrize("group", ["g", "copy"])
+def test_half_a_fill_is_refused_though_nothing_else_remembers_it(lab, group):
     lose_a_volume(lab)
     lab.create_group("copy")
     lab.set_store(bandwidth=SLOW)
-    state = lab.fresh_path("host")
+    state, disk = lab.fresh_path("host"), lab.primary(f"{group}/v")
     host = lab.protect(f"{group}/v", holds="g@b", fill=True, state=state, wait=False)
     host.client(f"{group}/v").pwrite(b"mine", 9 * MiB)
     host.stop()
     assert is_filling(lab, group)
     lab.set_store(bandwidth=FAST)
     lab.varve("volume", "retire", f"{group}/v", "--yes")
-    shutil.rmtree(state)
-    host.command = [word for word in host.command if word not in ("--from", "g@b", "--fill")]
-    said = run(*host.command, expect=2, timeout=120 if group == "g" else 10, **host.options).stderr
-    assert "half filled" in said
-    lab.varve(*said.split("`varve ")[1].split("`")[0].split())
-    lab.primary(f"{group}/v").write_bytes(whole := os.urandom(MiB))
+    for pin in pins(lab):
+        lab.varve("bookmark", "unpin", "g", pin)
+    host.command = without_claim(host)
+    for more in ((), ("--supersede", "2200-01-01T00:00:00Z")):
+        shutil.rmtree(state)
+        assert "half filled" in run(*host.command, *more, expect=2, timeout=60, **host.options).stderr
+        shutil.copy(disk.rename(lab.fresh_path("original")), disk)
+    disk.write_bytes(whole := os.urandom(MiB))
     host.start()
     lab.wait(group, "protected")
     assert image(lab, f"{group}@latest") == whole
+
+
+def test_half_a_fill_that_has_the_only_copy_of_a_write_is_to_be_kept(lab):
+    lose_a_volume(lab)
+    lab.set_store(bandwidth=SLOW)
+    host = lab.protect("g/v", holds="g@b", fill=True, state=(state := lab.fresh_path("host")))
+    lab.kill(*lab.names("node"))
+    lab.varve("bypass", "--state", state, "--yes")
+    host.client("g/v").pwrite(b"only here", 0)
+    host.stop()
+    lab.set_store(bandwidth=FAST)
+    lab.start_together(*lab.names("node"))
+    lab.primary("g/v").touch()
+    assert "Keep it" in refusal(lab, host)
+
+
+def test_a_clones_options_stay_through_a_touch_an_added_volume_and_a_new_group(lab):
+    for group in ("g", "copy"):
+        lab.create_group(group)
+    source = lab.protect("g/v").client("g/v")
+    source.pwrite(b"little", 5 * MiB)
+    host = lab.protect("copy/v", holds="g@latest", fill=True)
+    lab.wait("copy", "filled")
+    host.stop()
+    lab.primary("copy/v").touch()
+    lab.primary("copy/added").write_bytes(added := os.urandom(MiB))
+    host.command.append(f"copy/added={lab.primary('copy/added')}")
+    host.start()
+    lab.wait("copy", "protected")
+    assert (lab.restore("copy@latest") / "added.img").read_bytes() == added
+    host.stop()
+
+    source.pwrite(b"more", 6 * MiB)
+    lab.varve("group", "delete", "copy", "--yes")
+    lab.create_group("copy")
+    lab.primary("copy/v").unlink()
+    host.start()
+    assert host.client("copy/v").pread(4, 6 * MiB) == b"more"
+
+
+@pytest.mark.parametrize("point", ["latest", "-1s"])
+def test_a_clones_volumes_are_of_one_moment_even_if_one_starts_later(lab, point):
+    for group in ("g", "copy"):
+        lab.create_group(group)
+    source, names = lab.protect("g/a", "g/b", "g/c", size=MiB), ("a", "b", "c")
+    clients, began, is_over = [source.client(f"g/{name}") for name in names], time.monotonic(), False
+
+    def count():
+        number = 0
+        while not is_over:
+            clients[number % 3].pwrite(number.to_bytes(8, "big"), 0)
+            number += 1
+
+    with ThreadPoolExecutor() as pool:
+        counting = pool.submit(count)
+        try:
+            wait_until(lambda: time.monotonic() > began + 2, "that point to exist")
+            host = lab.protect("copy/a", "copy/b", holds=f"g@{point}", fill=True)
+            host.stop()
+            host.command.append(f"copy/c={lab.primary('copy/c')}")
+            host.start()
+            found = [int.from_bytes(host.client(f"copy/{name}").pread(8, 0), "big") for name in names]
+        finally:
+            is_over = True
+        counting.result()
+    assert max(found) - min(found) <= 2
+
+
+def test_a_used_claim_releases_no_standby(lab):
+    lose_a_volume(lab)
+    host = lab.protect("g/v", holds="g@latest", fill=True)
+    lab.wait("g", "filled")
+    host.stop()
+    lab.wait("g", "shipped")
+    standby = ("standby", "g", "--once", "--to", to := lab.fresh_path("standby"), "--from-store", lab.kit)
+    lab.varve(*standby)
+    lab.primary("g/v").unlink()
+    lab.primary("g/v").symlink_to(to / "g/v.img")
+    assert "was not released" in refusal(lab, host)
+    assert lab.json(*standby)["groups"][0]["state"] == "following"
 
 
 def test_a_read_waits_out_the_store_and_a_write_does_not(lab):
@@ -287,7 +375,8 @@ def test_a_device_is_filled_only_if_all_is_empty_and_a_full_one_gives_no_wrong_r
         assert (pool / "thin").read_bytes() == content == image(lab, "g@latest")
 
 
-def test_a_fill_is_finished_with_a_warning_if_a_gap_is_found_over_its_moment(lab):
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_gap_that_is_found_over_a_fills_moment_is_reported(lab, has_ended):
     lab.create_group("g")
     lab.create_group("copy")
     lab.primary("g/v").write_bytes(content := bytearray(os.urandom(SIZE)))
@@ -300,8 +389,12 @@ def test_a_fill_is_finished_with_a_warning_if_a_gap_is_found_over_its_moment(lab
     lab.set_store(bandwidth=SLOW)
     host = lab.protect("copy/v", holds="g@b", fill=True, wait=False)
     write(host.client("copy/v"), content, 9 * MiB, b"mine")
+    if has_ended:
+        lab.set_store(bandwidth=FAST)
+        lab.wait("copy", "filled")
+        wait_until(lambda: not any(pin.startswith("fill-") for pin in pins(lab)), "the fill's pin to go")
     host.kill()
-    assert is_filling(lab, "copy")
+    assert is_filling(lab, "copy") != has_ended
     lab.set_store(bandwidth=FAST)
     source.start()
     for state in ("protected", "shipped"):
@@ -311,8 +404,10 @@ def test_a_fill_is_finished_with_a_warning_if_a_gap_is_found_over_its_moment(lab
     lab.start_together(*lab.names("node"))
     host.start()
     lab.wait("copy", "filled")
+    lab.wait("copy", "protected")
     assert lab.primary("copy/v").read_bytes() == content == image(lab, "copy@latest")
     see_to_trouble(lab, host, "found to be in a gap")
+    lab.wait("copy", "filled")
 
 
 def test_a_fill_goes_on_after_the_clocks_have_stepped_back_over_its_moment(lab):

@@ -32,6 +32,11 @@ void Announcer::note_failure(const std::string& volume, std::string_view reason)
   changed_.notify();
 }
 
+bool Announcer::has_failed(const std::string& volume) const {
+  const auto entry = announcement_.volumes.find(volume);
+  return entry != announcement_.volumes.end() && !entry->second.empty();
+}
+
 void Announcer::note_certificate(std::string id) {
   certificate_ = std::move(id);
   ++changes_;

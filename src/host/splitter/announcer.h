@@ -15,6 +15,7 @@ class Announcer {
 
   void note_failure(const std::string& volume, std::string_view reason);
   void note_start(const std::string& volume) { note_failure(volume, ""); }
+  bool has_failed(const std::string& volume) const;
   void note_certificate(std::string id);
 
   // Tries briefly to deliver what is new, before the process ends.

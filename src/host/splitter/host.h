@@ -3,6 +3,7 @@
 
 #include "host/splitter/bypass_file.h"
 #include "host/splitter/copier.h"
+#include "host/splitter/fill_book.h"
 #include "protocol/read_runs.h"
 
 namespace varve::splitter {
@@ -41,6 +42,7 @@ struct Host {
   std::map<std::string, Instant> next_stall_warning;  // By group.
   std::map<std::string, size_t> volumes_in;           // By group.
   BypassFile bypasses{state, cluster};
+  FillBook fill_book{state, claims};
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

@@ -2,7 +2,6 @@
 
 #include "base/util/units.h"
 #include "host/splitter/origin_start.h"
-#include "protocol/fill_messages.h"
 
 namespace varve::splitter {
 namespace {
@@ -20,69 +19,34 @@ bool is_behind(const Note& note, const VolumeView& view) {
   return lacks_noted_write(note, view) || (objection && objection->outdates_note);
 }
 
-// Whether another volume of its group has been served on that claim from this state directory.
-Task<bool> has_a_sibling_used(Replica& replica, uint64_t claim) {
-  Disk& state = replica.host.state;
-  const std::vector<std::string> files = co_await state.list();
-  for (const std::string& file : files) {
-    const bool is_note = file.ends_with(".note") || file.ends_with(".note.spare");
-    if (!is_note || !file.starts_with(replica.name.group + "@")) continue;
-    try {
-      const Note note = open_note((co_await state.load(file)).value_or(Bytes()));
-      if (note.claim == claim && !note.origin.is_new) co_return true;
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDamaged) throw;  // It is being saved, and its other copy is whole.
-    }
-  }
-  co_return false;
-}
-
-// With `--fill` on the command line, whoever has emptied the volume's disk expects it to be filled again.
-Task<> refuse_an_emptied_disk(Replica& replica) {
-  const bool was_changed = replica.was_changed_while_away || replica.ledger.note().outside_change;
-  if (!replica.host.fills || !was_changed || replica.origin.is_filling()) co_return;
-  for (const Range& page : sampled_pages(replica.primary.size())) {
-    if (!is_all_zero(co_await replica.primary.read(page.offset, page.length))) co_return;
-  }
-  throw Error(ErrorCode::kUsage,
-              "this disk looks empty, and this state directory has used that `--from` before\nNothing was "
-              "changed. To fill it, name the point in another way, such as by a new bookmark");
-}
-
-// The log forgets a retired volume's unfilled disk. The fill's pin stays, but does not say which disk it was.
-Task<> refuse_a_retired_fill(Replica& replica, const VolumeView& view, Duration patience) {
-  if (view.id != VolumeId{} || view.retired_at == Timestamp{}) co_return;
-  const FindFillPinRequest request{replica.name.group, replica.name.text()};
-  const FillPin pin = co_await replica.host.cluster.call_any(request, patience);
-  if (!pin.bookmark) co_return;
-  throw Error(ErrorCode::kUsage,
-              "the volume was retired while its disk was half filled, and this may be that disk\nNothing was "
-              "changed. Start it with the fill's state directory. If this disk is whole, run `varve bookmark "
-              "unpin {} {}`",
-              replica.name.group, *pin.bookmark);
-}
-
 }  // namespace
 
-std::optional<std::string> Lineage::named_point() const {
-  for (const std::string& name : {replica_.name.text(), replica_.name.group}) {
-    if (const auto claim = replica_.host.claims.find(name); claim != replica_.host.claims.end())
-      return claim->second;
+std::optional<std::string> point_named_for(const std::map<std::string, std::string>& claims,
+                                           const VolumeName& name) {
+  for (const std::string& key : {name.text(), name.group}) {
+    if (const auto claim = claims.find(key); claim != claims.end()) return claim->second;
   }
   return std::nullopt;
 }
 
 uint64_t Lineage::claim_sum() const {
   const std::optional<std::string> point = named_point();
-  return point ? checksum(Bytes(*point)) | 1 : 0;
+  return point ? sum_of_claim(*point) : 0;
 }
 
 // Devices change places in a reboot, so one without a name is known only while it is found as it was left.
-// The same holds for a half-filled disk, since its map speaks only of the bytes that it had.
+// The same holds for a half-filled disk, since its map speaks only of the bytes that it had. A disk that has
+// been emptied is another, whatever it is called.
 bool Lineage::may_be_a_twin() const {
   const bool is_half_filled = replica_.origin.is_filling() && !note_.origin.is_new;
-  return !is_vetted_ && (note_.primary == kNamelessDevice || is_half_filled) &&
-         replica_.was_changed_while_away;
+  return !is_vetted_ && (is_emptied_ || ((note_.primary == kNamelessDevice || is_half_filled) &&
+                                         replica_.was_changed_while_away));
+}
+
+Task<> Lineage::see_if_emptied() {
+  const bool was_changed = replica_.was_changed_while_away || note_.outside_change;
+  if (was_changed && !is_vetted_ && !is_emptied_ && !note_.origin.is_new)
+    is_emptied_ = !co_await find_data(replica_.origin.raw());
 }
 
 bool Lineage::is_in_question() const {
@@ -108,22 +72,22 @@ bool Lineage::is_known(const VolumeView& view) const {
 Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience) {
   refuse_half_a_rollback(view);
   is_vetted_ = is_vetted_ || is_served;
+  co_await see_if_emptied();
   const bool is_present = is_known(view);
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
   if (!is_present && !is_served && note_.forbid_going_alone()) co_await replica_.ledger.save();
   // A `--from` that was left on the command line spoke of the disk that an earlier process took.
   const bool has_claim =
       named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));
-  bool fills = has_claim && replica_.host.fills;
-  // Nor did it speak of a volume that has been added to the command line since.
-  if (fills && view.id == VolumeId{} && replica_.primary.size() > 0)
-    fills = !co_await has_a_sibling_used(replica_, claim_sum());
-  if (fills) co_await begin_fill(replica_, view, named_point().value(), patience);
-  const bool is_claimed =
-      fills || (has_claim && has_points(view) && co_await check_named_point(view, patience));
-  if (!is_claimed) refuse_half_a_fill(replica_, view, is_present);
-  if (!is_claimed && !is_present && !is_served) co_await refuse_a_retired_fill(replica_, view, patience);
-  if (!is_claimed && !is_vetted_ && named_point()) co_await refuse_an_emptied_disk(replica_);
+  // But a volume that has been deleted, with its disk, leaves nothing that it could have spoken of.
+  const bool is_made_anew = named_point() && !is_vetted_ && is_emptied_ && view.id == VolumeId{};
+  bool is_claimed = false;
+  if (replica_.host.fills && (has_claim || is_made_anew)) {
+    is_claimed = co_await begin_fill(replica_, view, named_point().value(), patience);
+  } else if (has_claim && has_points(view)) {
+    is_claimed = co_await check_named_point(view, patience);
+  }
+  if (!is_claimed) co_await refuse_half_a_fill(replica_, view, is_present);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
     throw Error(
@@ -134,7 +98,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
         has_points(view) ? fmt::format("put `--supersede {}` in its place", format_time(view.time))
                          : "leave `--from` out");
   }
-  const bool was_left_behind = note_.lineage != 0 && view.id != VolumeId{};
+  const bool was_left_behind = (note_.lineage != 0 || is_emptied_) && view.id != VolumeId{};
   const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
   const bool must_hold_latest =
       !is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind);
@@ -185,19 +149,21 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
     if (!difference) difference = error.what();
   }
   if (!difference) co_return;
-  throw Error(ErrorCode::kUsage,
-              "this disk looks stale. It is not known as the volume's present one, and is not shown to hold "
-              "{0}@latest: {1}\nNothing was changed. If it was restored, {3}. If it has writes that history "
-              "lacks, or to go on from it anyway, add "
-              "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest to another disk",
-              replica_.name.group, *difference, format_time(view.time),
-              note_.claim != 0 && claim_sum() == note_.claim
-                  ? "use an empty state directory, since this one has used that `--from` before"
-                  : fmt::format("add the `--from {}@POINT` that the restore printed", replica_.name.group));
+  throw Error(
+      ErrorCode::kUsage,
+      "this disk looks {4}. It is not known as the volume's present one, and is not shown to hold "
+      "{0}@latest: {1}\nNothing was changed. If it was restored{5}, {3}. If it has writes that history "
+      "lacks, or to go on from it anyway, add "
+      "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest to another disk",
+      replica_.name.group, *difference, format_time(view.time),
+      note_.claim != 0 && claim_sum() == note_.claim
+          ? "use an empty state directory, since this one has used that `--from` before"
+          : fmt::format("add the `--from {}@POINT` that the restore printed", replica_.name.group),
+      is_emptied_ ? "empty" : "stale", replica_.host.fills ? " or is to be filled" : "");
 }
 
 Task<> Lineage::confirm() {
-  if (!is_vetted_ && named_point()) co_await refuse_an_emptied_disk(replica_);
+  co_await see_if_emptied();
   if (!may_be_a_twin()) co_return;
   note_.lineage = 0;
   co_await replica_.ledger.save();

@@ -10,6 +10,13 @@
 
 namespace varve::splitter {
 
+// `claims` are as in SplitterOptions.
+std::optional<std::string> point_named_for(const std::map<std::string, std::string>& claims,
+                                           const VolumeName& name);
+
+// As a note keeps it.
+inline uint64_t sum_of_claim(const std::string& point) { return checksum(Bytes(point)) | 1; }
+
 class Lineage {
  public:
   explicit Lineage(Replica& replica) : replica_(replica), note_(replica.ledger.note()), content_(replica) {}
@@ -28,9 +35,12 @@ class Lineage {
   bool holds_a_point() const { return holds_a_point_; }
 
  private:
-  std::optional<std::string> named_point() const;
+  std::optional<std::string> named_point() const {
+    return point_named_for(replica_.host.claims, replica_.name);
+  }
   uint64_t claim_sum() const;
   bool may_be_a_twin() const;
+  Task<> see_if_emptied();
   bool is_known(const VolumeView& view) const;
   Task<bool> check_named_point(const VolumeView& view, Duration patience);
   Task<> require_latest(const VolumeView& view, bool is_served, Duration patience);
@@ -41,7 +51,8 @@ class Lineage {
   Replica& replica_;
   Note& note_;
   ContentCheck content_;
-  bool is_vetted_ = false;  // This process serves the disk, or has accepted it without the note's word.
+  bool is_vetted_ = false;   // This process serves the disk, or has accepted it without the note's word.
+  bool is_emptied_ = false;  // It is not as it was left, and holds nothing but zeros.
   bool holds_a_point_ = false;
 };
 

@@ -25,6 +25,14 @@ std::vector<Range> in_parts(const std::vector<Range>& ranges) {
   return parts;
 }
 
+Record record_for(uint64_t offset, const Bytes& content) {
+  return is_all_zero(content) ? make_zero(offset, content.size()) : make_write(offset, content);
+}
+
+bool touches(const std::vector<Range>& ranges, Range place) {
+  return std::ranges::any_of(ranges, [&](Range range) { return !range.within(place).empty(); });
+}
+
 Task<> apply_unanswered(Primary& disk, std::vector<Edit> edits) {
   const auto line = std::make_shared<AnswerLine>();
   return disk.apply({std::move(edits), line, line->join({}, nullptr)});
@@ -51,6 +59,7 @@ Task<> OriginDisk::open() {
   if (!is_filling() && !is_checking()) co_return;
   has_map_ = co_await map_.load(note_.map) && map_->bytes <= note_.most_pending;
   if (is_filling() && disk_.size() < note_.point.size) has_map_ = false;
+  if (is_filling()) under_marks_ = BytesUnderMarks(note_.point.size);
   if (is_checking() && !has_map_) end(OriginStage::kRefuted);
 }
 
@@ -58,6 +67,7 @@ Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pe
   const uint64_t map = runtime().random() | 1;
   if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending));
   has_map_ = true;
+  under_marks_ = BytesUnderMarks(stage == OriginStage::kFilling ? origin.size : 0);
   note_ = {.stage = stage,
            .point = std::move(origin),
            .disk = disk_id_,
@@ -86,6 +96,13 @@ std::vector<Range> OriginDisk::pending_in(const std::vector<Range>& ranges) cons
   return pending.parts_in({0, UINT64_MAX});
 }
 
+std::vector<Range> OriginDisk::missing_in(const std::vector<Range>& ranges) const {
+  std::vector<Range> missing;
+  for (const Range& range : pending_in(ranges))
+    std::ranges::copy(under_marks_.ranges().gaps_in(range), std::back_inserter(missing));
+  return missing;
+}
+
 Task<Bytes> OriginDisk::read(uint64_t offset, size_t length) {
   return is_filling() ? fetch_and_read({offset, length}, false) : disk_.read(offset, length);
 }
@@ -95,13 +112,22 @@ Task<Bytes> OriginDisk::scan(uint64_t offset, size_t length) {
 }
 
 Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
-  std::vector<Range> wanted = pending_in({range});
+  std::vector<Range> wanted = missing_in({range});
   for (Range& part : wanted)
     part = Range::between(part.offset / kFetchGrain * kFetchGrain,
                           (part.end() + kFetchGrain - 1) / kFetchGrain * kFetchGrain);
   co_await fetch(std::move(wanted));
-  if (is_scan) co_return co_await disk_.scan(range.offset, range.length);
-  co_return co_await disk_.read(range.offset, range.length);
+  // The marks may be filled during the read.
+  std::vector<Record> covered;
+  for (const Range& part : pending_in({range}))
+    covered.push_back(make_write(part.offset, under_marks_.read(part)));
+  Task<Bytes> reading =
+      is_scan ? disk_.scan(range.offset, range.length) : disk_.read(range.offset, range.length);
+  const Bytes found = co_await std::move(reading);
+  if (covered.empty()) co_return found;
+  std::vector<uint8_t> content(found.data(), found.data() + found.size());
+  for (const Record& part : covered) copy_bytes(part.payload, &content[part.offset - range.offset]);
+  co_return Bytes(std::move(content));
 }
 
 // An unfilled range counts as data. Only a little of it is given, since the fill may soon find it a hole.
@@ -141,7 +167,7 @@ Task<Bytes> OriginDisk::read_origin(std::vector<Range> ranges) {
 
 Task<> OriginDisk::fetch(std::vector<Range> ranges) {
   std::vector<std::vector<Range>> requests;
-  for (uint64_t bytes = 0; const Range& part : in_parts(pending_in(ranges))) {
+  for (uint64_t bytes = 0; const Range& part : in_parts(missing_in(ranges))) {
     if (requests.empty() || requests.back().size() == kMostOriginRanges ||
         bytes + part.length > kMostOriginBytes) {
       requests.emplace_back();
@@ -153,8 +179,7 @@ Task<> OriginDisk::fetch(std::vector<Range> ranges) {
     Bytes rest = co_await read_origin(requests[index]);
     std::vector<Record> records;
     for (const auto [offset, length] : requests[index]) {
-      const Bytes content = std::exchange(rest, rest.slice(length)).slice(0, length);
-      records.push_back(is_all_zero(content) ? make_zero(offset, length) : make_write(offset, content));
+      records.push_back(record_for(offset, std::exchange(rest, rest.slice(length)).slice(0, length)));
     }
     co_await fill(std::move(records));
   });
@@ -187,20 +212,25 @@ Task<> OriginDisk::edit_raw(std::vector<Edit> edits) {
   co_await disk_.sync();  // For a file's times.
 }
 
-Task<> OriginDisk::fill(std::vector<Record> records) {
+Task<> OriginDisk::fill(std::vector<Record> records, bool spares_marks) {
   if (is_stopped_) throw Error(ErrorCode::kUnavailable, "its splitter is stopping");
-  if (is_filling()) co_await to_the_end(fill_now(std::move(records)));
+  if (is_filling()) co_await to_the_end(fill_now(std::move(records), spares_marks));
 }
 
-Task<> OriginDisk::fill_now(std::vector<Record> records) {
+Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
   std::vector<Range> ranges;
-  std::ranges::transform(records, std::back_inserter(ranges), changed_by);
+  for (const Record& record : records) {
+    std::ranges::copy(spares_marks ? under_marks_.keep(record) : std::vector{changed_by(record)},
+                      std::back_inserter(ranges));
+  }
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
   if (ranges.empty()) co_return;
+  RangeSet own;
+  for (const Range& range : ranges) own.add(range);
   std::vector<Edit> edits;
   for (const Record& record : records) {
-    for (const auto [offset, length] : map_->ranges.parts_in(changed_by(record))) {
+    for (const auto [offset, length] : own.parts_in(changed_by(record))) {
       edits.push_back({record.kind == RecordKind::kZero
                            ? make_zero(offset, length)
                            : make_write(offset, record.payload.slice(offset - record.offset, length))});
@@ -208,6 +238,30 @@ Task<> OriginDisk::fill_now(std::vector<Record> records) {
   }
   co_await edit_raw(std::move(edits));
   co_await note_filled(ranges);
+}
+
+// A disk that has no room for one is filled at once.
+Task<> OriginDisk::write_marks() {
+  std::vector<Edit> edits;
+  for (const Range& place : mark_places(note_.point.size)) {
+    if (map_->ranges.contains(place)) edits.push_back({make_write(place.offset, mark_for(place))});
+  }
+  return edits.empty() ? fill_marks() : to_the_end(edit_raw(std::move(edits)));
+}
+
+Task<> OriginDisk::fill_all_but(std::vector<Range> ranges) {
+  const std::vector<Range> rest = gaps_between(pending_in(ranges), {0, note_.point.size});
+  co_await fetch(rest);
+  std::vector<Record> records;
+  for (const Range& part : pending_in(rest))
+    records.push_back(record_for(part.offset, under_marks_.read(part)));
+  co_await fill(std::move(records), false);
+}
+
+// The disk is asked, since a write that a crash cut short may have spoiled a mark that is still pending.
+Task<> OriginDisk::fill_before_last_mark(std::vector<Range> written) {
+  const std::vector<Range> marks = co_await find_marks(disk_);
+  if (std::ranges::all_of(marks, std::bind_front(touches, written))) co_await fill_all_but(written);
 }
 
 Task<> OriginDisk::note_filled(std::vector<Range> ranges) {
@@ -234,6 +288,11 @@ Task<> OriginDisk::wait_for_room() {
 
 Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
   co_await wait_for_room();
+  Semaphore::Permit turn;
+  if (std::ranges::any_of(ranges, std::bind_front(&BytesUnderMarks::has_place_in, &under_marks_))) {
+    turn = co_await overwriting_marks_.acquire();
+    co_await fill_before_last_mark(ranges);
+  }
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
   co_await apply_unanswered(disk_, std::move(batch.edits));

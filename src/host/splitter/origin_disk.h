@@ -6,6 +6,7 @@
 //   While checking   Reads the disk                  First puts the old bytes' checksum in the map
 #pragma once
 
+#include "host/splitter/fill_marks.h"
 #include "host/splitter/host.h"
 #include "host/splitter/pending_map.h"
 #include "host/splitter/replaced_bytes.h"
@@ -47,8 +48,15 @@ class OriginDisk : public Primary {
   Task<> edit_raw(std::vector<Edit> edits);
 
   // Makes writes and zeroings of the origin's bytes, as far as they are still pending.
-  Task<> fill(std::vector<Record> records);
+  Task<> fill(std::vector<Record> records, bool spares_marks = true);
   Task<> fetch(std::vector<Range> ranges);
+
+  // What is pending, and does not wait in memory either.
+  std::vector<Range> missing_in(const std::vector<Range>& ranges) const;
+
+  // A fill's first step and its last: see fill_marks.h. The last fetches whatever else is missing first.
+  Task<> write_marks();
+  Task<> fill_marks() { return fill_all_but({}); }
 
   // As ReadOriginRequest. It waits out any outage.
   Task<Bytes> read_origin(std::vector<Range> ranges);
@@ -84,7 +92,9 @@ class OriginDisk : public Primary {
   Task<> to_the_end(Task<> change);
   Task<std::vector<Range>> reserve(std::vector<Range> ranges);
   void release(const std::vector<Range>& ranges);
-  Task<> fill_now(std::vector<Record> records);
+  Task<> fill_now(std::vector<Record> records, bool spares_marks);
+  Task<> fill_all_but(std::vector<Range> ranges);
+  Task<> fill_before_last_mark(std::vector<Range> written);
   Task<> note_filled(std::vector<Range> ranges);
   Task<> wait_for_room();
   Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);
@@ -96,6 +106,8 @@ class OriginDisk : public Primary {
   Sentry& sentry_;
   PendingMap map_;
   ReplacedBytes replaced_;
+  BytesUnderMarks under_marks_;
+  Semaphore overwriting_marks_{1};
   uint64_t disk_id_ = 0;
   bool has_map_ = false;
   bool is_stopped_ = false;

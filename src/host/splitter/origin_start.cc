@@ -3,23 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "history/point.h"
 
 namespace varve::splitter {
 namespace {
 
-// All but holes is read. A device tells none, so that takes as long as it is large.
-Task<std::optional<uint64_t>> find_data(Primary& disk) {
-  for (Range rest{0, disk.size()}; !rest.empty();) {
-    const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
-    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
-    if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
-    rest = Range::between(rest.offset + length, rest.end());
-  }
-  co_return std::nullopt;
-}
-
 // No option overrides this, since a service that is started again would carry it.
 Task<> require_empty(Replica& replica, const VolumeView& view) {
+  if (!replica.primary.can_shrink())
+    spdlog::info("{}: reading all {} of its device, to see that it is empty", replica.name.text(),
+                 format_size(replica.primary.size()));
   const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw());
   if (!offset) co_return;
   const uint64_t lineage = replica.ledger.note().lineage;
@@ -62,13 +55,99 @@ Task<Origin> pin(Replica& replica, const VolumeView& view, PinOriginRequest requ
   co_return co_await replica.host.cluster.call_any(request, 4 * patience, Lane::kBulk);
 }
 
+Task<bool> is_half_filled(OriginDisk& disk) {
+  if (disk.is_filling()) co_return true;
+  co_return !(co_await find_marks(disk.raw())).empty();
+}
+
+Task<> give_size(Replica& replica, uint64_t size, bool may_resize) {
+  const Primary& disk = replica.primary;
+  if (disk.size() == size || (disk.size() > size && !disk.can_shrink())) co_return;
+  if (!may_resize || !disk.can_shrink())
+    throw Error(ErrorCode::kUsage, "it has {} bytes, and the volume had {}", disk.size(), size);
+  co_await replica.origin.edit_raw(std::vector(1, Edit{make_resize(size)}));
+  replica.ledger.resize(replica.ledger.note().size = size);
+}
+
+// Returns the pinned point, once the disk has its size.
+Task<Origin> prepare_fill(Replica& replica, const VolumeView& view, PinOriginRequest request, bool is_older,
+                          Duration patience) {
+  request.is_for_fill = true;
+  request.may_be_in_gap = is_older;
+  UnpinOriginRequest unpin;
+  try {
+    unpin.origin = co_await pin(replica, view, request, patience);
+  } catch (const Error& error) {
+    if (!is_final(error)) throw;
+    throw Error(ErrorCode::kUsage, "it cannot be filled from {}@{}: {}", request.group, request.point,
+                error.what());
+  }
+  std::exception_ptr refusal;
+  try {
+    co_await give_size(replica, unpin.origin.size, !is_older);
+    co_return unpin.origin;
+  } catch (const Error&) {
+    refusal = std::current_exception();
+  }
+  co_await deliver(replica.host.cluster.call_any(unpin, patience), Promise<Done>());
+  std::rethrow_exception(refusal);
+}
+
+std::string name_in_book(const Replica& replica, const PinOriginRequest& request) {
+  return fmt::format("{}={}@{}", replica.name.group, request.group, request.point);
+}
+
+// Whether each volume that asked would get another moment. A volume's own `latest` is its last write.
+bool moves_on(const Replica& replica, const PinOriginRequest& request) {
+  const Point point = parse_point(request.point);
+  const bool is_own = request.group == replica.name.group && request.volume == replica.name.volume;
+  return std::holds_alternative<Duration>(point) || (std::holds_alternative<Latest>(point) && !is_own);
+}
+
+Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest request, Duration patience) {
+  const auto older = replica.host.older_fills.find(replica.name.text());
+  const bool is_older = older != replica.host.older_fills.end();
+  if (!is_older) co_await require_empty(replica, view);
+  // Its ranges are out of date once the volume has been written under this release.
+  if (is_older && (older->second.group != view.group.id ||
+                   replica.host.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
+    throw Error(
+        ErrorCode::kUsage,
+        "--finish-fill needs the group that the fill was begun from, and `--supersede {}`\nNothing was "
+        "changed. Never give that for a disk that a splitter has served since",
+        format_time(view.time));
+  }
+  Origin origin;
+  const auto prepare = [&](std::optional<Position> first) -> Task<Position> {
+    if (first && moves_on(replica, request)) request.point = fmt::format("position:{}", first->value);
+    origin = co_await prepare_fill(replica, view, request, is_older, patience);
+    co_return origin.position;
+  };
+  co_await replica.host.fill_book.act(name_in_book(replica, request), prepare);
+  const Range whole{0, origin.size};
+  std::vector<Range> pending = is_older ? older->second.written.gaps_in(whole) : std::vector{whole};
+  co_await replica.origin.begin(OriginStage::kFilling, std::move(origin), std::move(pending));
+  replica.ledger.note().origin.has_own_writes = is_older;
+}
+
 }  // namespace
+
+// All but holes is read. A device tells none, so that takes as long as it is large.
+Task<std::optional<uint64_t>> find_data(Primary& disk) {
+  for (Range rest{0, disk.size()}; !rest.empty();) {
+    const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
+    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
+    if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
+    rest = Range::between(rest.offset + length, rest.end());
+  }
+  co_return std::nullopt;
+}
 
 Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& content, const VolumeView& view,
                                              VolumeAtPoint point, Duration patience) {
   OriginDisk& disk = replica.origin;
   // The start of a half-filled disk is likely to be right.
-  const bool may_be_unfilled = disk.is_filling() || view.state.unfilled_disk == disk.disk_id();
+  const bool may_be_unfilled = co_await is_half_filled(disk);
   const uint64_t first = may_be_unfilled ? UINT64_MAX : replica.host.checked_first;
   if (auto difference = co_await content.compare(view, point, first)) co_return difference;
   if (point.size <= first) {
@@ -88,86 +167,38 @@ Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& con
   co_return std::nullopt;
 }
 
-Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, Duration patience) {
-  Primary& disk = replica.origin.raw();
+Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string claim, Duration patience) {
   PinOriginRequest request{replica.name.group, replica.name.volume, claim};
   if (const size_t at = claim.find('@'); at != std::string::npos) {
     const VolumeName source = VolumeName::parse(claim.substr(0, at));
     request = {source.group, source.volume, claim.substr(at + 1)};
   }
-  const auto older = replica.host.older_fills.find(replica.name.text());
-  const bool is_older = older != replica.host.older_fills.end();
-  if (!is_older) {
-    if (!disk.can_shrink())
-      spdlog::info("{}: reading all {} of its device, to see that it is empty", replica.name.text(),
-                   format_size(disk.size()));
-    co_await require_empty(replica, view);
-  }
-  // Its ranges are out of date once the volume has been written under this release.
-  if (is_older && (older->second.group != view.group.id ||
-                   replica.host.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
-    throw Error(
-        ErrorCode::kUsage,
-        "--finish-fill needs the group that the fill was begun from, and `--supersede {}`\nNothing was "
-        "changed. Never give that for a disk that a splitter has served since",
-        format_time(view.time));
-  }
-  request.is_for_fill = true;
-  request.may_be_in_gap = is_older;
-  Origin origin;
+  const bool was_named = co_await replica.host.fill_book.enrol(name_in_book(replica, request), view.group.id,
+                                                               replica.name.volume);
   try {
-    origin = co_await pin(replica, view, request, patience);
+    co_await fill_from(replica, view, std::move(request), patience);
   } catch (const Error& error) {
-    if (!is_final(error)) throw;
-    throw Error(ErrorCode::kUsage, "it cannot be filled from {}@{}: {}", request.group, request.point,
-                error.what());
+    if (error.code() != ErrorCode::kUsage || was_named || view.id != VolumeId{} ||
+        replica.primary.size() == 0)
+      throw;
+    spdlog::warn("{} was added after its `--from` was used, and is protected as it is, with no fill",
+                 replica.name.text());
+    co_return false;
   }
-  const auto prepare = [&]() -> Task<> {
-    if (disk.size() == origin.size || (disk.size() > origin.size && !disk.can_shrink())) co_return;
-    if (is_older || !disk.can_shrink())
-      throw Error(ErrorCode::kUsage, "it has {} bytes, and the volume had {}", disk.size(), origin.size);
-    co_await replica.origin.edit_raw(std::vector(1, Edit{make_resize(origin.size)}));
-    replica.ledger.resize(replica.ledger.note().size = origin.size);
-  };
-  std::optional<Error> refusal;
-  try {
-    co_await prepare();
-  } catch (const Error& error) {
-    refusal = error;
-  }
-  if (refusal) {
-    const UnpinOriginRequest unpin{origin};
-    co_await deliver(replica.host.cluster.call_any(unpin, patience), Promise<Done>());
-    throw Error(*refusal);
-  }
-  const Range whole{0, origin.size};
-  std::vector<Range> pending = is_older ? older->second.written.gaps_in(whole) : std::vector{whole};
-  co_await replica.origin.begin(OriginStage::kFilling, std::move(origin), std::move(pending));
-  replica.ledger.note().origin.has_own_writes = is_older;
+  co_return true;
 }
 
-void refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present) {
-  const OriginDisk& disk = replica.origin;
-  if (!is_present && !disk.is_filling() && replica.ledger.note().origin.stage == OriginStage::kFilling) {
-    throw Error(
-        ErrorCode::kUsage,
-        "the volume's disk was half filled, and this is another, or a copy that lacks as much\nNothing "
-        "was changed. Give `--from`, with `--fill` for an empty disk. If this one is whole and holds no "
-        "point, use an empty state directory");
-  }
-  if (is_present ? !disk.has_lost_map() : !disk.is_filling() && view.state.unfilled_disk != disk.disk_id())
-    return;
+Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present) {
+  if (is_present && !replica.origin.has_lost_map()) co_return;
+  if (!co_await is_half_filled(replica.origin)) co_return;
   throw Error(
       ErrorCode::kUsage,
       "this disk is half filled, and the map of what it lacks is lost or out of date\nNothing was "
-      "changed. {}",
-      view.state.phase == VolumePhase::kProtected
-          ? fmt::format(
-                "History has every saved write: fill an empty disk with `--from {}@position:{} --fill`",
-                replica.name.text(), view.position.value)
-          : fmt::format("Keep it, since no point has its newest writes. Fill an empty disk from one that "
-                        "`varve group show {}` lists",
-                        replica.name.group));
+      "changed. Keep it: no point has what was written to it in a gap, a bypass or a first copy. Fill an "
+      "empty disk {}",
+      view.id != VolumeId{} && view.state.phase == VolumePhase::kProtected
+          ? fmt::format("with `--from {}@position:{} --fill`", replica.name.text(), view.position.value)
+          : "from a point that `varve group show` lists");
 }
 
 Task<> narrow_copy(Replica& replica, const VolumeView& view, bool was_compared, Duration patience) {
@@ -176,7 +207,10 @@ Task<> narrow_copy(Replica& replica, const VolumeView& view, bool was_compared, 
   const Range whole{0, disk.size()};
   replica.give_up_history();
   replica.sentry.pages().forget();
-  if (disk.is_filling()) co_await disk.fetch(sampled_pages(disk.size()));
+  if (disk.is_filling()) {
+    co_await disk.write_marks();
+    co_await disk.fetch(sampled_pages(disk.size()));
+  }
   const bool holds_it =
       disk.is_filling() || disk.is_checking() || (was_compared && disk.stage() == OriginStage::kEnded);
   if (!holds_it || note.has_own_writes || !is_own_history(note.point, view)) co_return;

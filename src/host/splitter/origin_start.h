@@ -12,11 +12,14 @@ Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& con
                                              VolumeAtPoint point, Duration patience);
 
 // `claim` is as in SplitterOptions. Throws kUsage, having changed nothing, unless the disk is empty and the
-// point can be read.
-Task<> begin_fill(Replica& replica, const VolumeView& view, std::string claim, Duration patience);
+// point can be read. For a new volume that was added after the claim was acted on, it returns false instead.
+Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string claim, Duration patience);
+
+// Where its first bytes are that are not zeros.
+Task<std::optional<uint64_t>> find_data(Primary& disk);
 
 // Throws kUsage for a disk whose fill has not ended, unless it is the volume's present one and has its map.
-void refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present);
+Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present);
 
 // After the attachment of a disk that has not been served since its origin was named. Leaves dirty only what
 // has changed in history since then.

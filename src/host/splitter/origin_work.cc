@@ -54,7 +54,7 @@ Task<> OriginWork::run() {
                    disk_.is_filling() ? "fill" : "check");
     }
   });
-  while (!replica_.path.failure()) {
+  for (Duration next_look = 1s; !replica_.path.failure();) {
     Duration pause = 2s;
     try {
       co_await finish();
@@ -62,6 +62,9 @@ Task<> OriginWork::run() {
     } catch (const Error& error) {
       if (disk_.stage() == OriginStage::kEnded && error.code() == ErrorCode::kInGap) {
         replica_.note_trouble(Trouble::kFill, error.what());  // Its pin is kept for an operator.
+      } else if (disk_.stage() == OriginStage::kEnded && error.code() == ErrorCode::kExists) {
+        replica_.note_trouble(Trouble::kFill, "");  // A gap may yet open over its point.
+        pause = next_look = std::min(2 * next_look, kPatience);
       } else {
         spdlog::warn("{}: {}; trying again", replica_.name.text(), error.what());
       }
@@ -102,7 +105,7 @@ Task<> OriginWork::for_each_span(std::function<Task<>(Range)> work) {
 Task<> OriginWork::until_none_pending(Range span, Pass pass) {
   while (disk_.is_filling() || disk_.is_checking()) {
     const auto turn = co_await replica_.host.reading_origins.acquire();
-    std::vector<Range> ranges = disk_.map()->ranges.parts_in(span);
+    std::vector<Range> ranges = disk_.missing_in({span});
     if (ranges.empty()) break;
     if (const std::vector<Range> kept = disk_.replaced().ranges_in(span); !kept.empty()) {
       RangeSet both;
@@ -139,7 +142,8 @@ Task<> OriginWork::fill() {
   }
   damage_.reset();
   co_await for_each_span(std::bind_front(&OriginWork::fill_span, this));
-  if (damage_ && disk_.map()->bytes > 0) throw Error(*damage_);
+  if (damage_ && !disk_.missing_in({{0, note_.point.size}}).empty()) throw Error(*damage_);
+  co_await disk_.fill_marks();
   co_await replica_.take_stock();  // From now on a start takes any later trace for another program's.
   disk_.end();
   spdlog::info("{} is filled", replica_.name.text());

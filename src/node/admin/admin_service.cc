@@ -6,6 +6,7 @@
 #include "node/admin/membership.h"
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/burial.h"
+#include "node/history/origins.h"
 #include "protocol/origin_messages.h"
 
 namespace varve {
@@ -47,6 +48,7 @@ void check_policy(const GroupPolicy& policy) {
 
 AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
   serve_host_register(parts_.kv, server);
+  serve_fill_pins(parts_.kv, server);
   const Roles admins = {Role::kAdmin};
   server.handle<SilentEtcdMembersRequest>(kViewersAndUp,
                                           [this](auto, auto) { return parts_.kv.silent_members(); });

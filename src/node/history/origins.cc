@@ -6,7 +6,10 @@
 #include "history/differences.h"
 #include "history/pack_order.h"
 #include "history/point.h"
+#include "node/catalogue/stored_bookmarks.h"
 #include "node/history/service.h"
+#include "protocol/directory.h"
+#include "protocol/fill_messages.h"
 #include "protocol/ship_messages.h"
 #include "stored/format/outages.h"
 
@@ -14,6 +17,14 @@ namespace varve {
 namespace {
 
 constexpr Duration kPatience = 30s;
+constexpr size_t kGroupsAtOnce = 32;
+
+// It takes the place of a fill's pin once the disk is whole, and so lets the group be deleted.
+constexpr std::string_view kFilledPinBegins = "filled-";
+
+bool is_of_a_fill(std::string_view pin) {
+  return pin.starts_with(kFillPinBegins) || pin.starts_with(kFilledPinBegins);
+}
 
 Bytes grant_for(const Key& key, const Identity& host, const Origin& origin) {
   return Bytes::copy_of(derive_key(
@@ -50,7 +61,7 @@ std::string in_pin_name(Timestamp time) {
 // Why an application may have run on wrong bytes, on the disk that `origin` was pinned for. It is
 // short, since `status` cuts a long trouble off.
 std::optional<std::string> find_fault(const Origin& origin, const GroupState& state) {
-  if (origin.bookmark.starts_with(kFillPinBegins)) {
+  if (is_of_a_fill(origin.bookmark)) {
     if (find_outage(state.gaps, origin.time) == nullptr) return std::nullopt;
     return "it may lack writes, as the point that it was filled from was found to be in a gap";
   }
@@ -62,20 +73,68 @@ std::optional<std::string> find_fault(const Origin& origin, const GroupState& st
   return "its disk failed the check of its `--from`: `varve group show` names the rollback";
 }
 
-// Work that has ended badly keeps its pin, and its splitter reports this error until an operator unpins it.
-Task<> require_no_fault(ClusterClient& cluster, const Origin& origin) {
-  try {
-    const LogStatus log = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
-    const std::optional<std::string> fault = find_fault(origin, log.state);
-    if (!fault) co_return;
-    const auto all = co_await cluster.call_leader(origin.group, ListBookmarksRequest{}, kPatience);
-    const auto bookmark = std::ranges::find(all, origin.bookmark, &Bookmark::name);
-    if (bookmark == all.end() || !bookmark->pinned) co_return;
-    throw Error(ErrorCode::kInGap, "{}. To end this, run `varve bookmark unpin {} {}`", *fault, origin.group,
-                origin.bookmark);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotFound) throw;
+// Work that has ended badly keeps its pin, and this error is reported until an operator unpins it.
+void require_no_fault(const Origin& origin, const GroupState& state, std::string_view subject = "") {
+  if (const std::optional<std::string> fault = find_fault(origin, state)) {
+    throw Error(ErrorCode::kInGap, "{}{}. To end this, run `varve bookmark unpin {} {}`", subject, *fault,
+                origin.group, origin.bookmark);
   }
+}
+
+// Whether a lapse of some volume could still reach back over that point.
+bool may_fall_into_a_gap(const Origin& origin, const GroupState& state) {
+  return std::ranges::any_of(state.volumes, [&](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    const bool ran_then = volume.attached && volume.session_began <= origin.position;
+    const Timestamp checked =
+        ran_then ? volume.heard_before_silence(state.time) - kLongestUnchecked : volume.clean_at;
+    const Timestamp doubted = volume.doubt == Doubt::kNone ? checked : volume.doubted_since;
+    return std::min({checked, doubted, volume.settled_until(state.time),
+                     volume.rechecked_since.value_or(checked), volume.unchecked_since.value_or(checked)}) <
+           origin.time;
+  });
+}
+
+// Throws kInGap for a fault, and kExists while one may yet be found.
+Task<> release(ClusterClient& cluster, Origin origin) {
+  const LogStatus log = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
+  const auto all = co_await cluster.call_leader(origin.group, ListBookmarksRequest{}, kPatience);
+  const std::string first = origin.bookmark;
+  const std::string second = std::string(kFilledPinBegins) + first.substr(first.find('-') + 1);
+  if (std::ranges::count(all, second, &Bookmark::name) > 0) origin.bookmark = second;
+  const auto bookmark = std::ranges::find(all, origin.bookmark, &Bookmark::name);
+  if (bookmark == all.end()) co_return;
+  if (origin.bookmark == second && std::ranges::count(all, first, &Bookmark::name) > 0)
+    co_await unpin(cluster, origin.group, first);
+  if (bookmark->pinned) require_no_fault(origin, log.state);
+  if (!bookmark->pinned || !is_of_a_fill(first) || !may_fall_into_a_gap(origin, log.state))
+    co_return co_await unpin(cluster, origin.group, origin.bookmark);
+  if (origin.bookmark == first) {
+    const CreateBookmarkRequest creation{
+        .name = second, .pinned = true, .token = checksum(Bytes(second)) | 1, .time = origin.time};
+    co_await cluster.call_leader(origin.group, creation, kPatience);
+    co_await unpin(cluster, origin.group, first);
+  }
+  throw Error(ErrorCode::kExists, "its point stays pinned while a gap may open over it");
+}
+
+Task<std::vector<FillPin>> find_fill_pins(Kv& kv, FindFillPinsRequest request) {
+  std::map<std::string, std::string> users;
+  for (const auto& [user, host] : request.hosts) users[in_pin_name({Role::kHost, host}, user)] = user;
+  std::vector<FillPin> found;
+  const KvListing groups = co_await kv.list(group_key(""));
+  co_await parallel_for(groups.entries.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const auto source = decode<GroupInfo>(groups.entries[index].value);
+    const StoredBookmarks stored = co_await load_bookmarks(kv, source.id);
+    for (const Bookmark& pin : stored.value.bookmarks) {
+      if (!pin.pinned || !is_of_a_fill(pin.name)) continue;
+      const size_t at = pin.name.find('-') + 1;
+      if (const auto user = users.find(pin.name.substr(at, pin.name.rfind('-') + 1 - at));
+          user != users.end())
+        found.push_back({user->second, {.group = source.name, .time = pin.time, .bookmark = pin.name}});
+    }
+  });
+  co_return found;
 }
 
 // The names of one user's pins sort by when they were asked for.
@@ -107,13 +166,20 @@ Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOrigin
 
 }  // namespace
 
-Task<FillPin> find_fill_pin(ClusterClient& cluster, Identity caller, FindFillPinRequest request) {
-  const std::string beginning = std::string(kFillPinBegins) + in_pin_name(caller, request.user);
-  const auto all = co_await cluster.call_leader(request.group, ListBookmarksRequest{}, kPatience);
-  for (const Bookmark& bookmark : all) {
-    if (bookmark.pinned && bookmark.name.starts_with(beginning)) co_return FillPin{bookmark.name};
+void serve_fill_pins(Kv& kv, RpcServer& server) {
+  server.handle<FindFillPinsRequest>(
+      kViewersAndUp, [&kv](auto, auto request) { return find_fill_pins(kv, std::move(request)); });
+}
+
+Task<> require_sound_fills(ClusterClient& cluster, std::string group) {
+  const LogStatus own = co_await cluster.call_leader(group, LogStatusRequest{}, kPatience);
+  FindFillPinsRequest request;
+  for (const auto& [id, volume] : own.state.volumes) request.hosts[group + "/" + volume.name] = volume.host;
+  const std::vector<FillPin> pins = co_await cluster.call_any(request, kPatience);
+  for (const auto& [user, origin] : pins) {
+    const LogStatus source = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
+    require_no_fault(origin, source.state, user + ": ");
   }
-  co_return FillPin{};
 }
 
 Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest request) {
@@ -176,8 +242,11 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
 
 Task<Done> HistoryService::unpin_origin(Identity caller, UnpinOriginRequest request) {
   require_grant(bucket_.key, caller, request.origin);
-  co_await require_no_fault(cluster_, request.origin);
-  co_await unpin(cluster_, request.origin.group, request.origin.bookmark);
+  try {
+    co_await release(cluster_, request.origin);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+  }
   co_return Done{};
 }
 

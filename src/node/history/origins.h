@@ -1,11 +1,15 @@
-// A node's answer to protocol/fill_messages.h.
+// Both sides of protocol/fill_messages.h.
 #pragma once
 
+#include "clients/etcd/kv.h"
 #include "protocol/cluster_client.h"
-#include "protocol/fill_messages.h"
 
 namespace varve {
 
-Task<FillPin> find_fill_pin(ClusterClient& cluster, Identity caller, FindFillPinRequest request);
+void serve_fill_pins(Kv& kv, RpcServer& server);
+
+// Throws kInGap if a volume of `group` was filled from a point that has since been found to be in a gap,
+// until an operator unpins that point.
+Task<> require_sound_fills(ClusterClient& cluster, std::string group);
 
 }  // namespace varve

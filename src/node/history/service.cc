@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "history/point.h"
-#include "node/history/origins.h"
 #include "stored/pack/pack_error.h"
 
 namespace varve {
@@ -67,7 +66,6 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
   server.handle<PinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::pin_origin, this));
   server.handle<UnpinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::unpin_origin, this));
-  server.handle<FindFillPinRequest>({Role::kHost}, std::bind_front(find_fill_pin, std::ref(cluster_)));
   server.handle<ReadOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::read_origin, this));
   server.handle<ListChangesRequest>({Role::kHost}, std::bind_front(&HistoryService::list_changes, this));
   tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));

@@ -449,6 +449,7 @@ TEST(Lineage, ACloneOfAHostThatCouldNoteNothingMakesNoMomentOfBothDisksWrites) {
 TEST(Lineage, ACloneThatLacksOnlyAnUnnotedWriteOpensAGapAndPinsTheMomentBefore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost original(estate);
+    give_disk(estate, original, estate.noise(kSize));
     co_await original.protect();
     original.state.fail_syncs(true);
     TestHost clone(estate);

@@ -45,10 +45,10 @@ class HeldDisk : public sim::SimPrimary {
   }
 
   Task<> apply(EditBatch batch) override {
-    const auto is_long = [](const Edit& edit) {
-      return edit.record.kind != RecordKind::kResize && edit.record.length > 200 * kKiB;
-    };
-    if (is_held_ && std::ranges::any_of(batch.edits, is_long)) throw Error(ErrorCode::kFailed, "it is held");
+    uint64_t length = 0;
+    for (const Edit& edit : batch.edits)
+      length += edit.record.kind == RecordKind::kResize ? 0 : edit.record.length;
+    if (is_held_ && length > 300 * kKiB) throw Error(ErrorCode::kFailed, "it is held");
     co_await SimPrimary::apply(std::move(batch));
   }
 
@@ -265,6 +265,28 @@ TEST(Fill, AStartThatHasLostItsMapRefusesWhateverItIsTold) {
         EXPECT_EQ(co_await count_pins(estate), 0);
       },
       {}, 1);
+}
+
+TEST(Fill, ADiskIsWholeBeforeItsLastMarkIsOverwritten) {
+  simulate([](Estate& estate) -> Task<> {
+    std::string content((co_await make_history(estate)).text());
+    NewHost host(estate);
+    co_await host.start();
+    const std::vector<Range> marks = co_await find_marks(*host.primary);
+    EXPECT_EQ(marks, mark_places(kSize));
+    const auto overwrite = [&](size_t index) -> Task<> {
+      const uint64_t offset = marks[index].offset;
+      content.replace(offset + 3, 4, "mine");
+      co_await host.volume().write(offset + 3, Bytes(std::string("mine")));
+      EXPECT_EQ((co_await host.volume().read(offset - 9, 600)).text(), content.substr(offset - 9, 600));
+    };
+    co_await parallel_for(marks.size() - 2, 4, overwrite);
+    host.is_held = false;
+    co_await parallel_for(2, 2, [&](size_t index) { return overwrite(marks.size() - 1 - index); });
+    EXPECT_TRUE(host.primary->content().text() == content);
+    co_await wait_until_whole(estate);
+    co_await host.expect_mirrored();
+  });
 }
 
 TEST(Fill, AWriteThatTheMapCannotTakeFailsAndLeavesTheVolumeRight) {
