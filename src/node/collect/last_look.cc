@@ -1,6 +1,7 @@
 #include "node/collect/last_look.h"
 
 #include "base/runtime/offload.h"
+#include "node/collect/sound_frames.h"
 #include "stored/pack/pack_error.h"
 #include "stored/pack/pack_reader.h"
 #include "stored/timeline/objects.h"
@@ -48,12 +49,19 @@ std::vector<Drop> find_drops(const GroupPolicy& policy, const GroupState& state,
   return drops;
 }
 
+// The drops of one look need much the same objects, so they share these.
+struct Readers {
+  SoundFrames sound;
+  BlockCache blocks;
+  PackReader packs;
+};
+
 class Look {
  public:
-  Look(Bucket bucket, SoundPacks& sound, const Timeline& timeline, const Drop& drop, size_t memory)
-      : sound_(sound),
-        blocks_(bucket),
-        packs_(bucket.store, bucket.key, memory, Urgency::kBackground),
+  Look(Readers& readers, const Timeline& timeline, const Drop& drop)
+      : sound_(readers.sound),
+        blocks_(readers.blocks),
+        packs_(readers.packs),
         timeline_(timeline),
         drop_(drop) {}
 
@@ -152,9 +160,9 @@ class Look {
     co_await packs_.stream(pieces, [](size_t, Bytes) -> Task<> { co_return; });
   }
 
-  SoundPacks& sound_;
-  BlockCache blocks_;
-  PackReader packs_;
+  SoundFrames& sound_;
+  BlockCache& blocks_;
+  PackReader& packs_;
   const Timeline& timeline_;
   Drop drop_;
   Extents last_read_;
@@ -193,13 +201,13 @@ Task<> note_lost_objects(Bucket bucket, const Timeline& timeline, const Drop& dr
   co_await walk_timeline(bucket, timeline, {.reads_all = true, .lost = note});
 }
 
-Task<Verdict> judge(Bucket bucket, SoundPacks& sound, const Timeline& timeline, const Drop& drop,
-                    const GroupState& state, const Retention& kept, size_t memory) {
+Task<Verdict> judge(Readers& readers, const Timeline& timeline, const Drop& drop,
+                    const GroupState& state, const Retention& kept) {
   // A period goes in many steps. Reading from its point at each would take quadratic time, so a step in the
   // middle reads only what the steps before have not.
   const bool is_in_middle = !drop.ends_period && drop.first - drop.point > 2 * (drop.next - drop.first);
   const Timestamp after = is_in_middle ? drop.first : drop.point;
-  Look look(bucket, sound, timeline, drop, memory);
+  Look look(readers, timeline, drop);
   Verdict verdict;
   try {
     try {
@@ -208,13 +216,12 @@ Task<Verdict> judge(Bucket bucket, SoundPacks& sound, const Timeline& timeline, 
     } catch (const PackError& error) {
       verdict.damage[error.pack()] = {pack_key(error.pack()), error.what()};
     }
-    Look search(bucket, sound, timeline, drop, memory);
-    verdict.stand_ins.push_back(co_await find_whole_moment(search, drop, state, kept));
+    verdict.stand_ins.push_back(co_await find_whole_moment(look, drop, state, kept));
     co_return verdict;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
   }
-  co_await note_lost_objects(bucket, timeline, drop, verdict);
+  co_await note_lost_objects(readers.blocks.bucket(), timeline, drop, verdict);
   co_return verdict;
 }
 
@@ -238,12 +245,12 @@ Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
   std::vector<Drop> drops = find_drops(request.policy, state, kept, request.plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
   SoundPacks sound(bucket, ObjectSet(request.entered), *shared);
-  const size_t memory = request.memory / std::clamp<size_t>(drops.size(), 1, kDropsAtOnce);
+  Readers readers{{bucket, sound, request.memory}, BlockCache(bucket), {bucket.store, bucket.key, request.memory, Urgency::kBackground}};
   const Instant began = now();
   co_await parallel_for(drops.size(), kDropsAtOnce, [&](size_t index) -> Task<> {
     if (index >= kDropsAtOnce && now() - began > request.time)
       co_return spare(drops[index], kept, result.to_keep);
-    const Verdict verdict = co_await judge(bucket, sound, timeline, drops[index], state, kept, memory);
+    const Verdict verdict = co_await judge(readers, timeline, drops[index], state, kept);
     for (const auto& [object, damage] : verdict.damage) {
       auto& stand_ins = result.damage.try_emplace(object, damage).first->second.stand_ins;
       for (const Timestamp moment : verdict.stand_ins) stand_ins.emplace(catalogue.group.name, moment);

@@ -33,7 +33,7 @@ Task<> SoundPacks::verify(const std::set<PackId>& packs) {
         pack.length = tail.directory.frames.back().content.end();
         for (const FrameEntry& frame : tail.directory.frames) {
           for (const PackRange& base : frame.bases) {
-            if (base.pack != id && (entered_.contains(base.pack) || !entered_.contains(id)))
+            if (base.pack != id && !is_dead(base.pack, id))
               pack.bases.insert(base.pack);
           }
         }

@@ -30,6 +30,11 @@ class SoundPacks {
   // from.
   Task<> remove_sound(Extents& extents);
 
+  // As far as remove_sound() has found.
+  bool is_intact(PackId pack) const { return packs_.contains(pack) && packs_.at(pack).is_intact; }
+
+  bool is_dead(PackId base, PackId of) const { return entered_.contains(of) && !entered_.contains(base); }
+
  private:
   Task<> verify(const std::set<PackId>& packs);
 

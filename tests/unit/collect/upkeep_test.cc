@@ -94,6 +94,31 @@ TEST(InPlace, ALastLookAtSoundPacksDownloadsNoFrame) {
   });
 }
 
+TEST(LastLook, DownloadsDeltasAndTheirBasesOnceAndFindsRotInABase) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const GroupPolicy policy{.keep_all = 1s, .keep = {{2s, 24h}}};
+    co_await site.create("g");
+    const auto bases = co_await added_by(site.fill("g", 1), store, "packs/");
+    for (uint64_t round = 0; round < 12; ++round, co_await sleep_for(2s)) {
+      const std::string image = (co_await site.point("g")).image;
+      for (uint64_t at = 0; at < kVolumeSize; at += 16 * kKiB)
+        co_await site.write("g", at, noise(64, at + round) + image.substr(at + 64, (8 * kKiB) - 64));
+      co_await site.ship("g");
+    }
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    const Catalogue catalogue = co_await find_catalogue(bucket, "g");
+    const Retention plan = plan_retention(policy, catalogue.state, {}, catalogue.state.time + 1min, {});
+    const LastLookRequest request{catalogue, policy, plan, kVolumeSize};  // So that no cache holds the bases.
+    store.counters().downloaded_bytes = 0;
+    EXPECT_TRUE((co_await take_last_look(bucket, request)).damage.empty());
+    EXPECT_LT(store.counters().downloaded_bytes, 2 * store.stored_bytes());
+    store.damage(bases.begin()->first, 100);
+    const LastLook look = co_await take_last_look(bucket, request);
+    EXPECT_GT(look.damage.at(parse_pack_key(bases.begin()->first).value()).stand_ins.size(), 6U);
+  });
+}
+
 TEST(InPlace, TheScrubSaysHowItCheckedAndFindsRot) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     store.faults().verifies_in_place = true;
