@@ -19,6 +19,7 @@ class Taint {
   Task<bool> touches(PackRange range, int depth = 0) {
     if (packs_.contains(range.pack)) co_return true;
     if (packs_.empty() || depth == kMaxDepth || unreadable_.contains(range.pack)) co_return false;
+    if (const std::optional<bool> known = recall(range, depth)) co_return *known;
     std::shared_ptr<const PackTail> tail;
     std::span<const FrameEntry> entries;
     try {
@@ -30,7 +31,7 @@ class Taint {
       co_return true;
     }
     for (const FrameEntry& entry : entries) {
-      const std::pair frame(entry.content, depth);
+      const std::pair frame(depth, entry.content);
       if (!known_.contains(frame)) {
         bool tainted = false;
         for (size_t base = 0; base < entry.bases.size() && !tainted; ++base)
@@ -46,11 +47,20 @@ class Taint {
  private:
   static constexpr size_t kMaxKnown = 100'000;
 
+  // The directory may have left the cache, and would cost a round trip for each piece.
+  std::optional<bool> recall(PackRange range, int depth) const {
+    const auto next = known_.lower_bound({depth, {range.pack, range.offset + 1, 0}});
+    if (next == known_.begin()) return std::nullopt;
+    const auto& [its_depth, frame] = std::prev(next)->first;
+    if (its_depth != depth || frame.pack != range.pack || frame.end() < range.end()) return std::nullopt;
+    return std::prev(next)->second;
+  }
+
   FrameSource& frames_;
   std::set<PackId> packs_;
   std::set<PackId> unreadable_;  // Not worth asking for again.
   Unreadable verdict_;
-  std::map<std::pair<PackRange, int>, bool> known_;
+  std::map<std::pair<int, PackRange>, bool> known_;
 };
 
 }  // namespace varve

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/collect/taint.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -113,6 +114,25 @@ TEST(Trace, TakesNoRoundTripsForEachWriter) {
     const Trace trace = co_await trace_bases(bucket, frames, named, {.scope = scope});
     EXPECT_EQ(trace.needed.packs().size(), 2 * kWriters);
     EXPECT_LT(now() - began, kWriters / 4 * kRoundTrip);
+  });
+}
+
+TEST(Taint, AsksForNoDirectoryAboutAFrameThatItHasJudged) {
+  const PackId lost{1, 1};
+  sim::World world(1);
+  sim::SimStore store(world);
+  for (uint32_t serial = 2; serial <= 4; ++serial)
+    store_pack(store, {1, serial}, {{}, {frame_of(lost, 0)}, {}});
+  world.run([&]() -> Task<> {
+    const auto client = store.attach();
+    FrameSource frames({*client, Key{1}}, kKiB, Urgency::kData);  // It keeps no directory.
+    Taint taint(frames, {lost}, {});
+    for (uint64_t offset = 0; offset < 3 * kFrameLength; offset += 4096) {
+      for (uint32_t serial = 2; serial <= 4; ++serial)
+        EXPECT_EQ(co_await taint.touches({{1, serial}, offset, 4096}), offset / kFrameLength == 1);
+    }
+    EXPECT_LE(store.counters().gets, 9U);
+    EXPECT_TRUE(co_await taint.touches({{1, 2}, kFrameLength - 1, 2}));
   });
 }
 
