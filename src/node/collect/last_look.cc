@@ -201,8 +201,8 @@ Task<> note_lost_objects(Bucket bucket, const Timeline& timeline, const Drop& dr
   co_await walk_timeline(bucket, timeline, {.reads_all = true, .lost = note});
 }
 
-Task<Verdict> judge(Readers& readers, const Timeline& timeline, const Drop& drop,
-                    const GroupState& state, const Retention& kept) {
+Task<Verdict> judge(Readers& readers, const Timeline& timeline, const Drop& drop, const GroupState& state,
+                    const Retention& kept) {
   // A period goes in many steps. Reading from its point at each would take quadratic time, so a step in the
   // middle reads only what the steps before have not.
   const bool is_in_middle = !drop.ends_period && drop.first - drop.point > 2 * (drop.next - drop.first);
@@ -245,7 +245,9 @@ Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
   std::vector<Drop> drops = find_drops(request.policy, state, kept, request.plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
   SoundPacks sound(bucket, ObjectSet(request.entered), *shared);
-  Readers readers{{bucket, sound, request.memory}, BlockCache(bucket), {bucket.store, bucket.key, request.memory, Urgency::kBackground}};
+  Readers readers{{bucket, sound, request.memory},
+                  BlockCache(bucket),
+                  {bucket.store, bucket.key, request.memory, Urgency::kBackground}};
   const Instant began = now();
   co_await parallel_for(drops.size(), kDropsAtOnce, [&](size_t index) -> Task<> {
     if (index >= kDropsAtOnce && now() - began > request.time)

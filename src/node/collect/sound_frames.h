@@ -1,6 +1,7 @@
 // Has a look download each frame once at most, where the store cannot vouch for its pack.
 //
-// A database's pieces copy from nearly every older frame, so reading them would fetch those again for each batch.
+// A database's pieces copy from nearly every older frame, so reading them would fetch those again for each
+// batch.
 #pragma once
 
 #include "node/collect/sound_packs.h"

@@ -33,8 +33,7 @@ Task<> SoundPacks::verify(const std::set<PackId>& packs) {
         pack.length = tail.directory.frames.back().content.end();
         for (const FrameEntry& frame : tail.directory.frames) {
           for (const PackRange& base : frame.bases) {
-            if (base.pack != id && !is_dead(base.pack, id))
-              pack.bases.insert(base.pack);
+            if (base.pack != id && !is_dead(base.pack, id)) pack.bases.insert(base.pack);
           }
         }
         by_key[keys.emplace_back(pack_key(id, tail.version))] = id;
