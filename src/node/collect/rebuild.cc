@@ -210,10 +210,13 @@ class Rebuild {
     ObjectStore& store = parts_.bucket.store;
     // The note goes first, so a store that takes no writes uses up no versions.
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
-    const auto allotted = co_await allot_to_healing(parts_.kv, pack, ready.used);
-    if (!allotted) co_return false;
-    const uint32_t made = *allotted;
-    co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
+    // A hollowing that begins before this has landed copies the old version, and must not end as the highest.
+    uint32_t made = 0;
+    do {
+      made = (co_await allot_to_healing(parts_.kv, pack, ready.used)).value_or(0);
+      if (made == 0) co_return false;
+      co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
+    } while (made < kMaxPackVersion && co_await last_version(parts_.kv, pack) > made);
     if (measured_.contains(pack)) {
       if (measured_.at(pack) < made) replacements_.begin(pack, measured_.at(pack), made);
       co_return true;

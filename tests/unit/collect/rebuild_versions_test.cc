@@ -196,6 +196,24 @@ TEST(RebuildVersions, HealingStoresTheLastAgainAndAnEarlierUploadOfItMayLandLate
   });
 }
 
+// That hollowing reads the old version, and a collection would keep what it makes in favour of a lower one.
+TEST(RebuildVersions, HealingEndsAboveAHollowingThatBeganDuringItsUpload) {
+  Gate gate;
+  tell([&](Story& story) -> Task<> {
+    story.harm(Harm::kRottenFrame);
+    story.site.hook = gate.before("put " + pack_key(story.pack, 1));
+    Scope healing;
+    healing.spawn(story.expect_cure());
+    co_await gate.reached();
+    const auto etcd = story.site.kv.attach();
+    const Allotment hollowing = (co_await allot_to_hollowing(*etcd, story.pack, 0)).value();
+    gate.open();
+    co_await healing.join();
+    EXPECT_GT(story.versions().back(), hollowing.version);
+    co_await story.expect_one_version_after_collections();
+  });
+}
+
 // As if an earlier release had hollowed it for the seventh time.
 TEST(RebuildVersions, DamageToALastVersionThatIsNotHealingsIsReportedAndItIsKept) {
   tell([](Story& story) -> Task<> {
