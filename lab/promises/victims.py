@@ -22,8 +22,9 @@ SELDOM_SYNCED = (".look", ".tally")
 
 
 def _notes(state: Path) -> dict[str, bytes]:
-    tallies = (*SELDOM_SYNCED, ".tally-synced")
-    return {file.name: file.read_bytes() for file in state.iterdir() if file.suffix not in tallies}
+    """Not the files that change with every write: under load they never stand still."""
+    busy = (*SELDOM_SYNCED, ".tally-synced", ".intents")
+    return {file.name: file.read_bytes() for file in state.iterdir() if file.suffix not in busy}
 
 
 class Victims:
