@@ -39,6 +39,36 @@ Worse, without SHA-256 we compared the part's ETag with the object's: the store'
 - A store that ignores the range gives another digest, so its packs are downloaded too. To pass unread, it would have to take the answer out of our note.
 - The lab's store now repeats its record for a whole object. `S3RotTest` spoils the first byte, the last, and the one before it.
 
+### A look that downloaded the store 900 times
+
+One collection of a PostgreSQL store of 20 MB had been seen to download 286 MB. We suspected tracing and the last look, and timed each step of a collection.
+The load was `pgbench` at scale 3 and 200 transactions a second for 90 s. Then came `--keep-all 10s --keep 5s:1h`, and one `gc`. The store held 12.7 MB, with requests of 50 to 300 ms. Each cell is one run, on a crowded machine.
+
+| The store | Before, at `3c9451b1` | After |
+| --- | --- | --- |
+| Cannot verify packs | 11,985 MB, 501 s | 33 MB, 54 s. The look took 7 s |
+| Can | 20 MB, 35 s | 20 MB, 30 s |
+
+Tracing opened 10.7 MB, so it was the look, wherever the store does not vouch. Sixteen periods each had a reader with 3 MiB. Such a reader takes pieces in batches of 192 KB, and its cache holds no frame. A page copies from nearly every older frame, so each batch fetched most of the store.
+We did not reproduce the 286 MB on a store that can verify. A look takes the same path there when a copy has failed, or for the first packs of a node on a store that answers with MD5.
+
+| Option | |
+| --- | --- |
+| One reader for all periods | Built, but its cache holds 12 MB of frames. Any real database is larger |
+| Download and check whole packs, each once | A few overwritten pages of a cold pack would cost all of it |
+| **Open each frame that the pieces may lead to, once for each look** | Built (`sound_frames.cc`). Only the pieces that may lead to a failure are rebuilt |
+
+The two were measured only together. Frames are authenticated, so one that opens has not rotted, which is as much as the store's word proves. Neither proves that a piece was made rightly: that is for `check --read-data`.
+A piece is still rebuilt if its bases would far outnumber the pieces, and a pack is still blamed only by a read that fails. `LastLook.DownloadsDeltasAndTheirBasesOnceAndFindsRotInABase` downloaded 15 times its store before, and allows two.
+
+### Why the long checks' collections grew
+
+In the checks of promises, collections had grown to six minutes and looked into 1.5 GB. We took the store for small. It was not: the lab's fault "crash host" waited for a moment in which no synced file of the host changes, and the intents change with every write.
+In one run the next fault had not come after eleven minutes, while the hosts wrote on. The store then held 901 MB, and a collection took 105 s, of which marking took 31 s and tracing 12 s, for 324 MB. With the intents left out of that wait, the fault came within 14 s.
+It rolls back the same files as before.
+
+Tracing does open a frame again in each round in which another writer's copies lead to it: 93 MB of 308 in that collection. We left that.
+
 ## When to rewrite
 
 A pack is rewritten when the storage that this saves is worth more than its download and requests. That needs the pack's remaining life, which nobody knows. We take the retention, or 30 days if that is longer, divided by the share that is needed:
@@ -103,3 +133,17 @@ Healing marks the last version as its own in etcd, with a number that earlier re
 
 This also ended the limit of seven cures for a pack, so the test of that limit now has a last version without the mark. The cost is one hollowing in seven, and we left out the step at 80%. Its effect on space was not measured.
 A pack that lacks its end, because a timeline object was given up, never overwrites the last version. The ledger now reads a directory again when a sound pack has another size, or each listing would have had it downloaded.
+One gap is left, by reading. A late listing may show the earlier upload of the last version, so it does not prove that the later one is on the same disk as a lower version that is then deleted.
+
+## A hollowing above a healed version
+
+A model that read the deletions a second time found this. A sound pack is stored again if it copies from the holes of a rebuilt one. A hollowing that began during that upload took the next version, saw none higher, and copied the old one.
+Its result was then the highest, and still copied from the holes. The next collection would have found it sound, and deleted the healed version.
+
+| Option | |
+| --- | --- |
+| No hollowing while a version is allotted | One failed upload would end that pack's hollowing for good |
+| A collection prefers the version without bases | Readers take the highest |
+| **After its upload, healing asks etcd again, and stores the pack above any later allotment** | Built. One more read. A hollowing that begins after that sees the healed version |
+
+`RebuildVersions.HealingEndsAboveAHollowingThatBeganDuringItsUpload` fails without it. It checks the order of the versions, and does not stage the loss.

@@ -54,3 +54,14 @@ On such a store, two more seeds ran out of their two minutes. An ordered collect
 Seed 180 at `afd72f6f` still fails: its order waits 48 s for a routine collection, 30 s for that one's listing, and 30 s for its own. Taking the turn from a routine collection would mend that, but could starve scrubbing and healing, and was not built.
 
 The independent check at `021ccebb` again gave up on a `gc`, amid its faults and on a busy machine, though that store has the copies. The job had swept once, and was marking again. So the listing was not the only cause.
+
+## Two more causes
+
+Seeds 4769 and 9375 ran out of their two minutes at `3c9451b1`. The judge was right in both.
+
+| Seed | Where the time went | Now |
+| --- | --- | --- |
+| 4769 | 122 s in thinning's last look, of a store of 15 MB | [A look downloads each frame once](../upkeep.md#a-look-that-downloaded-the-store-900-times) |
+| 9375 | 63 s to prove that eight absent bases were not needed, and as much again in the second mark. `Taint` asked for a pack's directory before it looked at what it knew, one piece at a time, and the cache was too small for them all | It looks first. That proof takes 24 s |
+
+Each seed passes at that commit with only its own change. The second mark still repeats the whole proof.
