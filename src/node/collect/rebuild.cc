@@ -216,7 +216,7 @@ class Rebuild {
       made = (co_await allot_to_healing(parts_.kv, pack, ready.used)).value_or(0);
       if (made == 0) co_return false;
       co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
-    } while (made < kMaxPackVersion && co_await last_version(parts_.kv, pack) > made);
+    } while (made<kMaxPackVersion&& co_await last_version(parts_.kv, pack)> made);
     if (measured_.contains(pack)) {
       if (measured_.at(pack) < made) replacements_.begin(pack, measured_.at(pack), made);
       co_return true;
