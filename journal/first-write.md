@@ -87,6 +87,15 @@ Writing down what an act had meant showed a wrong answer that no tester had met.
 With a counter written in turn to three volumes, and one of them started a second late, the clone held 1290, 1291 and 1904. The first volume's position now holds for the others.
 A volume's own `latest` is exempt: one that moves to this host next year must not go back to today.
 
+We then tried eight more acts once on the real programs, and all went right. During a fill: a start with the disk's mount missing, another point and then no options, zeroing the whole disk, a rollback, growth, and a restore over it.
+For a clone: a misspelt volume through a restart, and deleting the source under a `filled-` pin.
+
+## A page of the last disk
+
+In seed 2332 of `3c9451b1`, a fill was killed 0.2 s after it began, and its next start refused the disk as changed. The leader had died before the new session's first check,
+so the log still had the checksum of the old disk's last written page. The start compared that with the new disk, where the range was pending.
+`OriginDisk::checksums` was the one read that passed the map by, since we had thought that every page it is asked for is filled first. It now gives no verdict on a pending range.
+
 ## What is left
 
 - A map whose last entry has rotted looks like one that a power cut tore. If the note is older than that entry too, the fill overwrites one acknowledged write. History has it, and the comparison after the crash opens a gap and pins the moment before.

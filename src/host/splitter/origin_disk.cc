@@ -103,6 +103,15 @@ std::vector<Range> OriginDisk::missing_in(const std::vector<Range>& ranges) cons
   return missing;
 }
 
+Task<std::vector<uint64_t>> OriginDisk::checksums(std::vector<Range> ranges) {
+  const std::vector<Range> unfilled = is_filling() && has_map_ ? pending_in(ranges) : std::vector<Range>();
+  std::vector<uint64_t> sums = co_await disk_.checksums(ranges);
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (touches(unfilled, ranges[i])) sums[i] = kUnreadable;
+  }
+  co_return sums;
+}
+
 Task<Bytes> OriginDisk::read(uint64_t offset, size_t length) {
   return is_filling() ? fetch_and_read({offset, length}, false) : disk_.read(offset, length);
 }

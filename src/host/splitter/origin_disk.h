@@ -72,10 +72,9 @@ class OriginDisk : public Primary {
   Task<std::optional<std::set<int>>> search_for_mappers() override { return disk_.search_for_mappers(); }
   Task<> sync() override { return disk_.sync(); }
 
-  // These are of known pages, which are filled before the volume is first served.
-  Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override {
-    return disk_.checksums(std::move(ranges));
-  }
+  // An unfilled range is kUnreadable. Known pages are filled first, but the log may name one of the last
+  // disk.
+  Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override;
 
   Task<Bytes> read(uint64_t offset, size_t length) override;
   Task<Bytes> scan(uint64_t offset, size_t length) override;

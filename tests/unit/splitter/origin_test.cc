@@ -289,6 +289,34 @@ TEST(Fill, ADiskIsWholeBeforeItsLastMarkIsOverwritten) {
   });
 }
 
+// Until the new session's first check, the log has a page of the old disk, which may still be pending.
+TEST(Fill, ItGoesOnThoughTheLogNeverHeardThatItWasServed) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost old(estate);
+    co_await old.protect();
+    co_await old.volume().write(kFar, estate.noise(400 * kKiB));
+    co_await sleep_for(2s);
+    co_await bookmark(estate, "then");
+    old.kill();
+    NewHost host(estate);
+    const auto until_noted_as_served = [&]() -> Task<> {
+      for (Note note; note.origin.map == 0 || note.origin.is_new; co_await sleep_for(100us)) {
+        try {
+          note = open_note((co_await host.state.load("g@v.note")).value_or(Bytes()));
+        } catch (const Error&) {
+          note = {};  // It is being saved.
+        }
+      }
+    };
+    co_await race(host.start(), until_noted_as_served());
+    host.kill();
+    host.is_held = false;
+    co_await host.start();
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == old.primary->content());
+  });
+}
+
 TEST(Fill, AWriteThatTheMapCannotTakeFailsAndLeavesTheVolumeRight) {
   simulate([](Estate& estate) -> Task<> {
     const Bytes then = co_await make_history(estate);
