@@ -134,17 +134,24 @@ def main() -> int:
             downloaded = relay.downloaded
             whole = first.json("restore", "pg@latest", "--to", first.dir / "all", "--from-store", relay.kit)
             everything, downloaded = relay.downloaded - downloaded, relay.downloaded
+            score.add("a full restore downloads", everything / MB, "MB")
             changed = sum(
                 differing_bytes(home / f"pg/{name}.img", there / f"pg/{name}.img") for name in VOLUMES
             )
             back = ("standby", "pg", "--once", "--to", home, "--from-store", relay.kit)
-            first.varve(*back, timeout=PATIENCE)
+            moved = first.json(*back, timeout=PATIENCE)["groups"][0]["moved_bytes"]
             score.add("failing back: of the data, there differs", 100 * changed / whole["bytes"], "%")
+            score.add("  and is written", 100 * moved / whole["bytes"], "%")
             score.add(
                 "  of a restore's download, it takes",
                 100 * (relay.downloaded - downloaded) / everything,
                 "%",
                 most=round(300 * changed / whole["bytes"], 1),
+            )
+            downloaded = relay.downloaded
+            first.varve(*back, timeout=PATIENCE)
+            score.add(
+                "  and verifying the disks takes", 100 * (relay.downloaded - downloaded) / everything, "%"
             )
             third = site(kit=first.kit)
             work(database, 2)
@@ -154,7 +161,7 @@ def main() -> int:
             host.stop()
         second.wait("pg", "shipped", PATIENCE)
         second.kill(*second.names("node"), *second.names("etcd"))
-        caught_up = first.json(*back)
+        caught_up = first.json(*back, "--verify-within", "7d")
         third.varve("adopt", "--yes", "--fence")
         with database_on(protect_from(third, caught_up)) as database:
             score.add("  PostgreSQL is stopped for", time.monotonic() - stopped, "s", most=30)

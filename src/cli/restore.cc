@@ -18,9 +18,9 @@ struct Options {
   std::vector<std::string> volumes;
   std::vector<std::string> onto;
   bool yes = false;
-  // With --onto, it writes every byte and compares none. That saves reading the disk, proves that the store
-  // has the data, and trusts no 32-bit checksum. Off, since it downloads all of it and cannot resume. Use it
-  // for a disk that holds nothing of the volume. See journal/restoring-what-differs.md.
+  // With --onto, it writes every byte and compares none. That saves reading the disk, and proves that the
+  // store has the data. Off, since it downloads all of it and cannot resume. Use it for a disk that holds
+  // nothing of the volume. See journal/restoring-what-differs.md.
   bool full = false;
   ReadingOptions reading{.cache = 2 * kGiB};
 };

@@ -3,6 +3,7 @@
 
 #include "base/runtime/offload.h"
 #include "base/util/names.h"
+#include "base/util/units.h"
 #include "cli/reading.h"
 #include "cli/scratch.h"
 #include "cli/standby_report.h"
@@ -20,6 +21,7 @@ constexpr Duration kLeastPause = 100ms;
 
 struct Options {
   standby::Options service{.disk_cache = 64 * kGiB};
+  std::string verify_within;
   std::string folder;
   std::vector<std::string> onto;
   std::string at;
@@ -153,6 +155,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (options.reading.kit.empty()) throw Error(ErrorCode::kUsage, "a standby needs --from-store KIT");
   if (options.reading.cache < 64 * kMiB) throw Error(ErrorCode::kUsage, "--cache must be at least 64MiB");
   if (settings.every < kLeastPause) throw Error(ErrorCode::kUsage, "--every must be at least 100ms");
+  if (options.once) settings.verify_within = 0s;
+  if (!options.verify_within.empty()) settings.verify_within = parse_duration(options.verify_within);
   if (!options.at.empty()) settings.at = parse_point(options.at);
 
   const Bucket bucket = invocation.open_kit(options.reading.kit);
@@ -176,7 +180,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   const auto write_metrics = [&]() -> Task<> {
     if (options.metrics.empty()) co_return;
     const StandbyGroups groups = co_await inspected(service.groups(), options.folder);
-    co_await write_standby_metrics(groups, settings.delay, options.metrics);
+    co_await write_standby_metrics(groups, settings, options.metrics);
   };
 
   if (options.once) {
@@ -212,7 +216,11 @@ const Registration kStandby([](CLI::App& varve) {
       ->allow_extra_args(false);
   auto* delay = add_duration(command, "--delay", options.service.delay, "Stay this far behind the present");
   add_duration(command, "--every", options.service.every, "How often to ask the store about each group");
-  auto* once = command.add_flag("--once", options.once, "Catch up, and exit");
+  command
+      .add_option("--verify-within", options.verify_within,
+                  "Leave no byte of the disks unread for longer: 7d, or with --once 0s")
+      ->type_name("DURATION");
+  auto* once = command.add_flag("--once", options.once, "Catch up, read the disks back, and exit");
   command.add_option("--at", options.at, "With --once: go to this point, forward or back")
       ->type_name("POINT")
       ->needs(once)

@@ -9,22 +9,26 @@
 #include "node/web/metrics_page.h"
 
 namespace varve::cli {
+namespace {
+
+std::string age_of(Timestamp time) {
+  return format_rough_duration(std::max<Duration>(0s, runtime().wall_time() - time));
+}
+
+}  // namespace
 
 void print_standby(Invocation& invocation, const StandbyGroups& groups,
                    const std::filesystem::path& directory, bool is_final) {
   Json list = Json::array();
-  Table table{{"GROUP", "STATE", "MOMENT", "POSITION", "AGE"}};
+  Table table{{"GROUP", "STATE", "MOMENT", "POSITION", "AGE", "VERIFIED"}};
   ProtectCommand all;
   std::string remarks;
   for (const auto& [group, status] : groups) {
     const std::string state(name_of(status.state));
-    Json entry{{"group", group},
-               {"state", state},
-               {"time", nullptr},
-               {"position", nullptr},
-               {"moved_bytes", status.sum.moved_bytes},
+    Json entry{{"group", group},           {"state", state},      {"time", nullptr},
+               {"position", nullptr},      {"verified", nullptr}, {"moved_bytes", status.sum.moved_bytes},
                {"saved", status.sum.saved}};
-    table.push_back({group, state, "none", "", ""});
+    table.push_back({group, state, "none", "", "", ""});
     if (const auto& held = status.held) {
       VolumePaths paths;
       for (const auto& [id, volume] : held->volumes)
@@ -40,8 +44,13 @@ void print_standby(Invocation& invocation, const StandbyGroups& groups,
                     {"warnings", held->warnings},
                     {"volumes", describe_images(held->volumes, paths)},
                     {"protect", protect.json()}});
-      table.back() = {group, state, format_time(held->time), std::to_string(held->position.value),
-                      format_rough_duration(std::max<Duration>(0s, runtime().wall_time() - held->time))};
+      table.back() = {group,
+                      state,
+                      format_time(held->time),
+                      std::to_string(held->position.value),
+                      age_of(held->time),
+                      held->verified ? age_of(*held->verified) + " ago" : "never"};
+      if (held->verified) entry["verified"] = format_time(*held->verified);
       for (const std::string& warning : held->warnings) remarks += fmt::format("\n{}.", warning);
     }
     if (status.trouble)
@@ -52,7 +61,8 @@ void print_standby(Invocation& invocation, const StandbyGroups& groups,
   invocation.print({{"groups", list}, {"protect", all.json()}}, format_table(table) + remarks);
 }
 
-Task<> write_standby_metrics(const StandbyGroups& groups, Duration delay, std::filesystem::path file) {
+Task<> write_standby_metrics(const StandbyGroups& groups, const standby::Options& options,
+                             std::filesystem::path file) {
   MetricsPage page;
   const Timestamp present = runtime().wall_time();
   page.add("standby_updated_timestamp_seconds", "When the standby last wrote these figures.",
@@ -64,11 +74,17 @@ Task<> write_standby_metrics(const StandbyGroups& groups, Duration delay, std::f
     page.about({{"group", group}});
     page.add("standby_moved_bytes_total", "Bytes fetched and written to the group's disks.",
              static_cast<double>(status.sum.moved_bytes));
+    page.add("standby_rotten_disks_total", "How often a file was found to have rotted.",
+             static_cast<double>(status.sum.rotten_disks));
     if (status.state == kReleased || status.state == kDeleted) continue;
     page.add("standby_whole", "Whether the group's disks hold a moment.", status.held ? 1 : 0);
     if (status.held) {
       page.add("standby_lag_seconds", "The age of that moment, less the standby's delay.",
-               present - delay - status.held->time);
+               present - options.delay - status.held->time);
+      const Duration age = present - status.held->verified.value_or(Timestamp());
+      page.add("standby_verification_overdue_seconds",
+               "How much longer than --verify-within a byte may be unread.",
+               std::max<Duration>(0s, age - options.verify_within));
     }
   }
   co_await write_metrics_file(std::move(file), page.text());

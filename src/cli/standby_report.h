@@ -13,6 +13,7 @@ void print_standby(Invocation& invocation, const StandbyGroups& groups,
                    const std::filesystem::path& directory, bool is_final);
 
 // Replaces the file whole.
-Task<> write_standby_metrics(const StandbyGroups& groups, Duration delay, std::filesystem::path file);
+Task<> write_standby_metrics(const StandbyGroups& groups, const standby::Options& options,
+                             std::filesystem::path file);
 
 }  // namespace varve::cli

@@ -18,17 +18,30 @@ constexpr size_t kVolumesAtOnce = 4;
 constexpr size_t kPacksAtOnce = 32;
 constexpr size_t kExtentsInMemory = kMiB;
 
-// An extent, and the checksum of its bytes.
+// An extent, and the lower half of its bytes' checksum.
 struct Cell {
   Extent extent;
-  uint32_t sum = 0;
-  bool is_same = false;
+  uint32_t lower = 0;
+  std::optional<uint32_t> found_upper;  // That of the disk's bytes, if the lower half has matched.
 };
 
-// In the `skip` of an extent that waits in the sorter. No piece is that long.
+// An extent that waits in the sorter carries what was found of its piece, in bits that no piece is long
+// enough to need.
 constexpr uint32_t kMatched = uint32_t{1} << 31;
 
-bool has_matched(const Extent& extent) { return (extent.skip & kMatched) != 0; }
+Extent with_finding(Extent extent, std::optional<uint32_t> found_upper) {
+  if (found_upper) extent.skip |= kMatched;
+  extent.length |= uint64_t{found_upper.value_or(0)} << 32;
+  return extent;
+}
+
+std::optional<uint32_t> take_finding(Extent& extent) {
+  if ((extent.skip & kMatched) == 0) return std::nullopt;
+  extent.skip &= ~kMatched;
+  return upper_half(std::exchange(extent.length, extent.length & UINT32_MAX));
+}
+
+Range in_pack(const Extent& extent) { return {extent.piece.offset, extent.piece.length}; }
 bool is_whole(const Extent& extent) { return extent.length == extent.piece.length; }
 
 // All of the extent's piece, at the place where it was written.
@@ -54,7 +67,7 @@ void append_joined(Extents& extents, const Extent& next) {
 // A piece at one place of a volume.
 struct Placed {
   Extent whole;
-  bool has_matched = false;
+  std::optional<uint32_t> found_upper;
   Extents live;  // What later writes have left of it, in order.
 };
 
@@ -62,12 +75,11 @@ std::vector<Placed> group_by_place(Extents extents) {
   std::ranges::sort(extents, {}, &Extent::first);
   std::map<std::pair<Spot, Piece>, Placed> places;
   for (Extent& extent : extents) {
-    const bool is_same = has_matched(extent);
-    extent.skip &= ~kMatched;
+    const std::optional<uint32_t> found_upper = take_finding(extent);
     const Extent whole = whole_of(extent);
     Placed& placed = places[{whole.first(), whole.piece}];
     placed.whole = whole;
-    placed.has_matched = is_same;
+    placed.found_upper = found_upper;
     placed.live.push_back(extent);
   }
   std::vector<Placed> pieces;
@@ -86,28 +98,31 @@ Extents blocks_of(const Extent& extent) {
   return blocks;
 }
 
-// Adds a cell for each whole block that has a sum. Returns the rest of the extent.
-Extents add_cells(const Extent& extent, const BlockSums& sums, std::vector<Cell>& cells) {
-  const std::span<const uint32_t> of_piece = sums.find({extent.piece.offset, extent.piece.length});
-  if (of_piece.size() < 2) return {extent};  // The sum of an only block is the piece's own.
-  Extents rest;
+// Adds a cell for each whole block that has a sum, and the rest of the extent to `unknown`.
+void add_cells(const Extent& extent, std::span<const uint32_t> lower, std::vector<Cell>& cells,
+               Extents& unknown) {
+  if (lower.size() < 2) {  // The sum of an only block is the piece's own.
+    unknown.push_back(extent);
+    return;
+  }
   for (const Extent& part : blocks_of(extent)) {
     const uint64_t block = part.skip / kSumBlock;
     if (part.length == std::min<uint64_t>(kSumBlock, part.piece.length - (block * kSumBlock))) {
-      cells.push_back({part, of_piece[block]});
+      cells.push_back({part, lower[block]});
     } else {
-      rest.push_back(part);
+      unknown.push_back(part);
     }
   }
-  return rest;
 }
 
-// A checksum has 32 bits, so among billions of changes one matches by chance. So in a pack of which anything
-// differs, a byte is kept only if both its block's checksum and its piece's vouch for it.
+// Among billions of changes, one matches 32 bits by chance. So a byte is kept only once 64 bits that cover it
+// have matched: both halves of its piece's checksum or of its block's, or in a pack with no upper halves,
+// both lower ones.
 class Comparison {
  public:
-  Comparison(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs)
+  Comparison(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs, SpotRange bounds)
       : moment_(moment),
+        bounds_(bounds),
         disks_(std::move(disks)),
         differs_(std::move(differs)),
         undecided_(scratch, kExtentsInMemory) {}
@@ -125,9 +140,11 @@ class Comparison {
 
  private:
   Task<> walk(VolumeId volume) {
-    const uint64_t size = moment_.volumes().at(volume).size;
-    for (uint64_t at = 0; at < size;) {
-      const Scan scan = co_await moment_.scan(range_of(volume, at, size));
+    const Extent all{.volume = volume, .length = moment_.volumes().at(volume).size};
+    if (!all.range().overlaps(bounds_)) co_return;
+    const Extent part = all.cut_to(bounds_);
+    for (uint64_t at = part.offset; at < part.end();) {
+      const Scan scan = co_await moment_.scan(range_of(volume, at, part.end()));
       std::vector<Range> holes;
       for (const Extent& extent : scan.extents) {
         if (at < extent.offset) holes.push_back(Range::between(at, extent.offset));
@@ -171,14 +188,12 @@ class Comparison {
     co_await compare(cells);
     auto cell = cells.begin();
     for (const auto& [written, parts] : pieces) {
-      const bool is_same = cell++->is_same;
-      for (Extent extent : parts) {
-        if (is_same) extent.skip |= kMatched;
-        if (is_same || !is_whole(extent) || extent.length > kLongestPage) {
-          undecided.push_back(extent);
+      const std::optional<uint32_t> found_upper = cell++->found_upper;
+      for (const Extent& extent : parts) {
+        if (found_upper || !is_whole(extent) || extent.length > kLongestPage) {
+          undecided.push_back(with_finding(extent, found_upper));
         } else {
           differing.push_back(extent);
-          differing_packs_.insert(extent.piece.pack);
         }
       }
     }
@@ -210,102 +225,26 @@ class Comparison {
     co_return std::make_shared<const BlockSums>();
   }
 
+  // They are of one pack.
   Task<> decide(Extents extents) {
-    const PackId pack = extents.front().piece.pack;
-    if (!differing_packs_.contains(pack) && std::ranges::all_of(extents, has_matched)) co_return;
-    const auto has_changed = [](const Extent& extent) { return is_whole(extent) && !has_matched(extent); };
-    const bool differs = differing_packs_.contains(pack) || std::ranges::any_of(extents, has_changed);
-    const auto sums = co_await sums_of(pack);
-    const std::vector<Placed> pieces = group_by_place(std::move(extents));
-    if (!differs) {
-      if (co_await settle_if_same(pieces, *sums)) co_return;
-    }
-    co_await settle_differing(pieces, *sums);
-  }
-
-  // A piece that history has overwritten in part fails to match on an identical disk too. Only the blocks
-  // that are left of it can show that its pack differs.
-  Task<bool> settle_if_same(const std::vector<Placed>& pieces, const BlockSums& sums) {
+    const auto sums = co_await sums_of(extents.front().piece.pack);
     std::vector<Cell> cells;
-    Extents unknown;
-    for (const Placed& piece : pieces) {
-      if (piece.has_matched) continue;
-      for (const Extent& extent : piece.live) {
-        for (const Extent& rest : add_cells(extent, sums, cells)) append_joined(unknown, rest);
-      }
+    Extents differing;
+    for (const Placed& placed : group_by_place(std::move(extents))) {
+      const auto upper = sums->find_upper(in_pack(placed.whole));
+      if (!upper.empty() && placed.found_upper == upper.front()) continue;
+      const bool may_go_by_blocks = !upper.empty() || placed.found_upper;
+      const auto lower = may_go_by_blocks ? sums->find(in_pack(placed.whole)) : std::span<const uint32_t>();
+      for (const Extent& extent : placed.live) add_cells(extent, lower, cells, differing);
     }
     std::ranges::sort(cells, {}, [](const Cell& cell) { return cell.extent.first(); });
     co_await compare(cells);
-    if (!std::ranges::all_of(cells, &Cell::is_same)) co_return false;
-    co_await report(std::move(unknown));
-    co_return true;
-  }
-
-  Task<> settle_differing(const std::vector<Placed>& pieces, const BlockSums& sums) {
-    std::vector<Cell> cells;
-    std::vector<size_t> starts{0};
-    for (const Placed& piece : pieces) {
-      add_cells(piece.whole, sums, cells);
-      starts.push_back(cells.size());
+    for (const auto& [block, lower, found_upper] : cells) {
+      const auto upper = sums->find_upper(in_pack(block));
+      if (!found_upper || (!upper.empty() && found_upper != upper[1 + (block.skip / kSumBlock)]))
+        append_joined(differing, block);
     }
-    co_await compare(cells);
-    Extents differing;
-    co_await parallel_for(pieces.size(), kReadsAtOnce, [&](size_t i) -> Task<> {
-      const auto blocks = std::span(cells).subspan(starts[i], starts[i + 1] - starts[i]);
-      const Extents parts = co_await lacking(pieces[i], blocks);
-      differing.insert(differing.end(), parts.begin(), parts.end());
-    });
     co_await report(std::move(differing));
-  }
-
-  // The live parts for which two checksums do not vouch. `blocks` are all of the piece's, or none.
-  Task<Extents> lacking(const Placed& piece, std::span<const Cell> blocks) {
-    if (blocks.empty()) co_return piece.live;
-    Extents patches;
-    uint64_t patched = 0;
-    for (const Cell& block : blocks) {
-      if (block.is_same) continue;
-      append_joined(patches, block.extent);
-      patched += block.extent.length;
-    }
-    if (patches.empty()) co_return piece.has_matched ? Extents() : piece.live;
-    Extents differing;
-    uint64_t kept = 0;
-    for (const Extent& extent : piece.live) {
-      for (const Extent& part : blocks_of(extent)) {
-        if (blocks[part.skip / kSumBlock].is_same) {
-          kept += part.length;
-        } else {
-          append_joined(differing, part);
-        }
-      }
-    }
-    if (kept <= patched) co_return piece.live;  // The check would download as much as it saves.
-    const bool is_right = co_await matches_once_mended(piece.whole, patches);
-    co_return is_right ? differing : piece.live;
-  }
-
-  // It is mended in memory: a standby may not write yet, and blocks that history has overwritten never reach
-  // the disk.
-  Task<bool> matches_once_mended(const Extent& whole, const Extents& patches) {
-    std::vector<Filled> fetched;
-    try {
-      fetched = co_await moment_.fetch_once(patches, Fetching::kLeastBytes);
-    } catch (const PackError& error) {
-      spdlog::debug("left to the read that follows: {}", error.what());
-      co_return false;
-    }
-    const auto turn = co_await reads_.acquire();
-    const Bytes held = co_await disks_.at(whole.volume)->read({whole.offset, whole.length});
-    uint32_t sum = 0;
-    co_await offload(Pool::kCompute, [&] {
-      std::vector<uint8_t> mended(whole.length);
-      std::ranges::copy(held.view(), mended.data());
-      for (const auto& [spot, content] : fetched)
-        std::ranges::copy(content.view(), mended.data() + (spot.offset - whole.offset));
-      sum = piece_checksum(mended);
-    });
-    co_return sum == whole.piece.checksum;
   }
 
   Task<> report(Extents extents) {
@@ -335,16 +274,17 @@ class Comparison {
       const Spot start = reads[index].front().extent.first();
       const Bytes content = co_await disks_.at(start.volume)->read(Range::between(start.offset, ends[index]));
       co_await offload(Pool::kCompute, [&] {
-        for (auto& [extent, sum, is_same] : reads[index]) {
-          is_same =
-              extent.end() - start.offset <= content.size() &&
-              piece_checksum(content.view().subspan(extent.offset - start.offset, extent.length)) == sum;
+        for (auto& [extent, lower, found_upper] : reads[index]) {
+          if (extent.end() - start.offset > content.size()) continue;
+          const uint64_t sum = checksum(content.view().subspan(extent.offset - start.offset, extent.length));
+          if (static_cast<uint32_t>(sum) == lower) found_upper = upper_half(sum);
         }
       });
     });
   }
 
   Moment& moment_;
+  SpotRange bounds_;
   ComparedDisks disks_;
   ExtentSink differs_;
   ExtentSorter undecided_;
@@ -352,14 +292,14 @@ class Comparison {
   Semaphore reads_{2 * kReadsAtOnce};
   Extents sorted_;
   size_t taken_ = 0;
-  std::set<PackId> differing_packs_;
   uint64_t data_bytes_ = 0;
 };
 
 }  // namespace
 
-Task<uint64_t> find_differing(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs) {
-  Comparison comparison(moment, std::move(disks), scratch, std::move(differs));
+Task<uint64_t> find_differing(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs,
+                              SpotRange bounds) {
+  Comparison comparison(moment, std::move(disks), scratch, std::move(differs), bounds);
   co_return co_await comparison.run();
 }
 

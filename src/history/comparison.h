@@ -18,9 +18,10 @@ class ComparedDisk {
 
 using ComparedDisks = std::map<VolumeId, ComparedDisk*>;
 
-// Gives `differs` the extents that the disks do not hold, and those for which history has no checksum.
-// Returns how many of the volumes' bytes are not zeros.
-Task<uint64_t> find_differing(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs);
+// Gives `differs` all extents within `bounds` but those that 64 bits of checksums show the disks to hold.
+// Returns how many of the volumes' bytes there are not zeros.
+Task<uint64_t> find_differing(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs,
+                              SpotRange bounds = {});
 
 // Reads a range in order, but for its holes, until `use` returns false.
 Task<> read_data(ComparedDisk& disk, Range range, std::function<Task<bool>(uint64_t, Bytes)> use);

@@ -149,6 +149,17 @@ const Registration kStripHead(
        return std::vector{decrypt({}, "", stored.slice(5, head_size(stored) - 5))};
      }});
 
+const Registration kSums("block_sums",
+                         {[](const Bytes& input) {
+                            BlockSums::decode(BlockSums::decode(input).affordable(100).encode());
+                          },
+                          [] {
+                            BlockSums sums;
+                            sums.add({0, 100}, {1, {}});
+                            sums.add({200, 5000}, {2, {3, 4}});
+                            return std::vector{sums.encode()};
+                          }});
+
 const Registration kDirectory(
     "pack_directory",
     {[](const Bytes& input) { decode_directory(kPack, input).frames_of({kPack, 50, 100}); },

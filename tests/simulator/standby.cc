@@ -26,6 +26,7 @@ Task<> StandbyMachine::with_service(Duration delay, std::function<Task<>(standby
   standby::Options options{.all = true,
                            .delay = delay,
                            .every = spread(world, 200ms, 3s),
+                           .verify_within = spread(world, 1s, 5min),
                            .memory = kMemory,
                            .disk_cache = world.chance(0.2) ? 0 : spread(world, 4 * kKiB, 4 * kMiB)};
   for (const auto& [group, folder] : folders_) options.found.push_back(group);

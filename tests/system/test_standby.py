@@ -234,6 +234,22 @@ def test_a_device_follows_until_another_program_writes_it(lab, folder):
         run("losetup", "--detach", device)
 
 
+def test_once_mends_a_file_that_has_rotted_and_says_when_it_verified(lab):
+    lab.create_group("g")
+    write_pages(lab.protect("g/v", size=2 * MiB), "g/v", 200)
+    lab.wait("g", "shipped")
+    first, image = once(lab), lab.dir / "standby/g/v.img"
+    left = image.stat()
+    with image.open("r+b") as file:
+        file.write(b"rotten")
+    os.utime(image, ns=(left.st_atime_ns, left.st_mtime_ns))
+    assert once(lab, "--verify-within", "1d")["verified"] == first["verified"]
+    mended = once(lab)
+    assert is_current(lab)
+    assert parse_time(mended["verified"]) > parse_time(first["verified"])
+    assert Path(mended["saved"][1]).read_bytes().startswith(b"rotten")
+
+
 def test_mistakes_are_refused_and_change_nothing(lab):
     lab.create_group("g")
     lab.primary("g/v").write_bytes(content := os.urandom(MiB))

@@ -110,6 +110,11 @@ Task<> SimFolder::put(std::string name, Bytes content, bool is_device) {
   co_await file->write_synced(0, Chain(1, content));
 }
 
+Task<> SimFolder::change_unseen(std::string name, uint64_t offset, Bytes content) {
+  const auto file = co_await disk.open(names_.at(name)->file);
+  co_await file->write_synced(offset, Chain(1, content));
+}
+
 Task<Bytes> SimFolder::content(std::string name) {
   const auto file = co_await disk.open(names_.at(name)->file);
   co_return co_await file->read(0, file->size());

@@ -16,6 +16,9 @@ class SimFolder {
   // As another program would. A new device has the size of its content for good.
   Task<> put(std::string name, Bytes content, bool is_device = false);
 
+  // As rot or another machine would: the stamp stays.
+  Task<> change_unseen(std::string name, uint64_t offset, Bytes content);
+
   Task<Bytes> content(std::string name);
   bool is_device(const std::string& name) const { return names_.at(name)->is_device; }
   std::vector<std::string> names() const;

@@ -16,6 +16,8 @@ struct Held {
   uint64_t sequence = 0;  // Of the catalogue that it came from.
   bool is_unproven = false;
   std::vector<std::string> warnings;
+  // Since then, by this machine's clock, each byte of the disks has been written, or read and found right.
+  std::optional<Timestamp> verified;
   bool operator==(const Held&) const = default;
 };
 
@@ -25,12 +27,19 @@ struct PendingStep {
   std::map<std::string, std::string> renames;
 };
 
+// A reading of all the disks that has not ended.
+struct Pass {
+  Timestamp began;
+  Spot next;
+};
+
 struct StandbyNote {
   std::optional<Held> held;
   std::optional<PendingStep> pending;
   std::map<std::string, DiskStamp> disks;      // By volume: those that hold the moment, as they were left.
   std::map<std::string, std::string> filling;  // By volume: the identity of each that is written in place.
   std::string changed;                         // A volume whose disk was found to be another's.
+  std::optional<Pass> pass;
 
   // The moment, unless some disk is known not to hold it even after the pending step.
   std::optional<Held> whole_moment() const {

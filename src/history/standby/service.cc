@@ -6,6 +6,7 @@
 #include "base/util/defer.h"
 #include "base/util/units.h"
 #include "history/standby/catalogue_watch.h"
+#include "history/standby/rereading.h"
 
 namespace varve::standby {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 using State = GroupStatus::State;
 
 constexpr Duration kHeedEvery = 250ms;
+constexpr uint64_t kReadingsAtOnce = 8;
 constexpr int kLooksPerRoster = 3;
 constexpr int kLooksPerForgetting = 120;
 
@@ -147,10 +149,7 @@ class Service::Follower {
 
   void require_successor(const Catalogue& catalogue) {
     const std::optional<Held>& held = note_->held;
-    if (!note_->changed.empty()) {
-      throw Error(ErrorCode::kFailed, "another program has written {}, or had it in use. {}",
-                  folder_->path_of(image_name(note_->changed)), kHowToTakeBack);
-    }
+    if (!note_->changed.empty()) throw written_by_another();
     if (held && held->group != catalogue.group.id)
       throw Error(ErrorCode::kFailed, "its disks hold another group of that name. {}", kHowToTakeBack);
     if (held && held->sequence > catalogue.sequence) {
@@ -169,10 +168,15 @@ class Service::Follower {
     const Timestamp time = co_await choose_time(source);
     co_await open();
     require_successor(*catalogue);
+    co_await go_to(source, *catalogue, time);
+    if (!co_await reread(source)) co_await go_to(source, *catalogue, time);
+  }
+
+  Task<> go_to(Source& source, const Catalogue& catalogue, Timestamp time) {
     const std::optional<Held> before = note_->held;
     const bool is_sound =
-        has_seen_disks_ && before && has_images(*folder_, *before) && !is_lost(*before, catalogue->state);
-    if (is_sound && before->time == time && before->sequence == catalogue->sequence) co_return;
+        has_seen_disks_ && before && has_images(*folder_, *before) && !is_lost(*before, catalogue.state);
+    if (is_sound && before->time == time && before->sequence == catalogue.sequence) co_return;
 
     is_stepping_ = true;
     Caveats caveats = caveats_of(
@@ -182,10 +186,10 @@ class Service::Follower {
       const auto turn = co_await service_.limits_.short_steps.acquire();
       target = co_await Moment::open(source, {time});
     }
-    const Held held{catalogue->group.id,        time,
-                    target->position(),         target->volumes(),
-                    catalogue->sequence,        caveats.is_unproven,
-                    std::move(caveats.warnings)};
+    const Held held{catalogue.group.id,          time,
+                    target->position(),          target->volumes(),
+                    catalogue.sequence,          caveats.is_unproven,
+                    std::move(caveats.warnings), before ? before->verified : std::nullopt};
     if (!is_once_ && held.warnings.size() > (before ? before->warnings.size() : 0))
       spdlog::warn("{}", fmt::join(held.warnings, ". "));
     if (is_sound && before->position == held.position && before->volumes == held.volumes) {
@@ -194,8 +198,65 @@ class Service::Follower {
     } else {
       co_await step(*target, held);
     }
-    status_.held = held;
+    status_.held = note_->held;
     is_stepping_ = false;
+  }
+
+  // Reads back what is due. A service stops when it is time for its next look. False if a disk must be
+  // mended.
+  Task<bool> reread(Source& source) {
+    const Duration within = options_.verify_within;
+    const auto present = [this] { return runtime().wall_time() - (is_once_ ? now() - began_ : 0s); };
+    if (is_once_ && note_->pass && present() - note_->pass->began > within) note_->pass.reset();
+    const std::optional<Held> held = note_->held;
+    std::optional<SpotRange> slice = due_slice(*note_, within, present());
+    if (!held || !slice || (!is_once_ && service_.readings_.in_use() == kReadingsAtOnce)) co_return true;
+
+    const auto turn = co_await service_.readings_.acquire();
+    const Instant until = now() + options_.every;
+    const auto moment = co_await Moment::open(source, {held->time});
+    if (moment->position() != held->position || moment->volumes() != held->volumes)
+      co_return has_seen_disks_ = false;
+    for (; slice; slice = due_slice(*note_, within, present())) {
+      const Timestamp began = runtime().wall_time();
+      if (!co_await check(*moment, *slice)) co_return false;
+      note_slice(*note_, *slice, began);
+      co_await save_note(*folder_, *note_);
+      status_.held = note_->held;
+      if (!is_once_ && now() > until) break;
+    }
+    co_return true;
+  }
+
+  // Any program's write moves a file's time, so a file that differs under the same stamp has rotted. But
+  // another machine may be using a device.
+  Task<bool> check(Moment& moment, SpotRange slice) {
+    if (slice.empty()) co_return true;
+    const std::string& volume = moment.volumes().at(slice.from.volume).name;
+    const auto disk = co_await folder_->open(image_name(volume));
+    if (co_await holds(*disk, moment, slice, *folder_, service_.limits_)) co_return true;
+
+    const std::string path = folder_->path_of(image_name(volume));
+    const DiskStamp stamp = co_await disk->stamp();
+    status_.held.reset();
+    has_seen_disks_ = false;
+    if (disk->is_device() || stamp != note_->disks[volume]) {
+      note_->changed = volume;
+      co_await save_note(*folder_, *note_);
+      throw written_by_another();
+    }
+    spdlog::warn("{}: {} has changed, though its time has not: check its disk. It is being mended", group_,
+                 path);
+    ++status_.sum.rotten_disks;
+    note_->disks.erase(volume);
+    co_await save_note(*folder_, *note_);
+    co_return false;
+  }
+
+  Error written_by_another() const {
+    return Error(ErrorCode::kFailed,
+                 "another program has written {}, or had it in use, or the disk is failing. {}",
+                 folder_->path_of(image_name(note_->changed)), kHowToTakeBack);
   }
 
   Task<> step(Moment& target, const Held& held) {
@@ -217,6 +278,7 @@ class Service::Follower {
   const Options& options_ = service_.options_;
   std::string group_;
   bool is_once_;
+  Instant began_ = now();
   GroupStatus& status_ = service_.groups_[group_];
   CatalogueWatch watch_{service_.bucket_, group_};
   std::unique_ptr<Folder> folder_ = service_.open_folder_(group_);
@@ -233,7 +295,8 @@ Service::Service(const Bucket& bucket, OpenFolder open_folder, File& cache, Opti
     : open_folder_(std::move(open_folder)),
       options_(std::move(options)),
       store_(bucket.store, cache, options_.disk_cache),
-      bucket_{store_, bucket.key} {}
+      bucket_{store_, bucket.key},
+      readings_(kReadingsAtOnce) {}
 
 Service::~Service() = default;
 

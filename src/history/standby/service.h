@@ -13,8 +13,9 @@ struct Options {
   std::vector<std::string> found;  // With `all`: those that have a folder already.
   bool all = false;                // Every group of the store too, as it appears.
   Duration delay{};
-  std::optional<Point> at;  // In place of the newest.
-  Duration every = 5s;      // Between two looks at a group.
+  std::optional<Point> at;           // In place of the newest.
+  Duration every = 5s;               // Between two looks at a group.
+  Duration verify_within = 7 * 24h;  // No byte of the disks goes unread for longer.
   std::vector<std::string> given_up;
   uint64_t memory = kGiB;
   uint64_t disk_cache = 0;
@@ -70,6 +71,7 @@ class Service {
   Bucket bucket_;
   StepLimits limits_{options_.memory / 4};
   Semaphore looks_{256};
+  Semaphore readings_;
   std::shared_ptr<Archive> archive_;
   Instant archive_made_;
   Instant may_forget_at_;

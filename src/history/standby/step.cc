@@ -12,6 +12,7 @@ namespace varve::standby {
 namespace {
 
 constexpr const char* kExtentsFile = "extents";
+constexpr const char* kDoubtsFile = "doubts";
 constexpr Duration kProgressEvery = 30s;
 
 // Hands on all that a restore would write.
@@ -54,6 +55,7 @@ class Step {
 
   Task<StepResult> prepare(Held held) {
     turn_ = co_await limits_.short_steps.acquire();
+    const Timestamp began = runtime().wall_time();
     extents_ = co_await folder_.state().open(kExtentsFile);
     const auto file = co_await folder_.state().open(kRedoFile);
     Redo redo(*file, 0);
@@ -84,7 +86,14 @@ class Step {
     for (const auto& [name, stamp] : note_.disks) {
       if (!stamps.contains(name)) renames_[image_name(name)] = fmt::format("{}.{}.retired", name, suffix_);
     }
-    note_ = {.held = std::move(held), .pending = PendingStep{redo.length(), renames_}, .disks = stamps};
+    if (!trusts_a_stamp_) {
+      held.verified = began;
+      note_.pass.reset();
+    }
+    note_ = {.held = std::move(held),
+             .pending = PendingStep{redo.length(), renames_},
+             .disks = stamps,
+             .pass = note_.pass};
     co_return result_;
   }
 
@@ -133,6 +142,7 @@ class Step {
       if (stamp != note_.disks[volume.name]) co_await require_unchanged(volume.name, disk);
       if (base_ && base_->volumes().contains(id)) {
         following_.insert(id);
+        trusts_a_stamp_ = trusts_a_stamp_ || stamp == note_.disks[volume.name];
         co_return;
       }
       co_await become_long();
@@ -173,20 +183,8 @@ class Step {
     const auto& [id, volume] =
         *std::ranges::find(base_->volumes(), name, [](const auto& entry) { return entry.second.name; });
     bool is_changed = !disk.is_device() && !(co_await disk.read({volume.size, 1})).empty();
-    BatchTarget check;
-    const Promise<uint64_t> found;
-    check.use = [&](RedoBatch batch) -> Task<> {
-      is_changed = is_changed || !batch.zeros.empty();
-      for (const auto& [spot, content] : batch.writes) {
-        if (!is_changed && co_await disk.read({spot.offset, content.size()}) != content) is_changed = true;
-      }
-      if (is_changed) found.set(0);
-    };
-    const ComparedDisks compared{{id, &disk}};
-    const auto list = [&](ExtentSink sink) -> Task<> {
-      co_await find_differing(*base_, compared, folder_.state(), std::move(sink));
-    };
-    co_await race(fetch(*base_, check, {.list_parts = list}), found.get());
+    if (!is_changed)
+      is_changed = !co_await holds(disk, *base_, range_of(id, 0, volume.size), folder_, limits_);
     if (is_changed) co_await leave_alone(name, "another program has written " + path);
   }
 
@@ -304,6 +302,7 @@ class Step {
   std::unique_ptr<File> extents_;
   std::unique_ptr<Moment> base_;  // What the disks hold, if the store still has that.
   bool is_base_lost_ = false;
+  bool trusts_a_stamp_ = false;  // Otherwise it reads or writes all of every disk.
 
   // Each volume is in one of these four. The first two are written at once, and the others through the redo.
   std::set<VolumeId> blank_;
@@ -320,6 +319,31 @@ class Step {
 };
 
 }  // namespace
+
+Task<bool> holds(StandbyDisk& disk, Moment& moment, SpotRange part, Folder& folder, StepLimits& limits) {
+  bool differs = false;
+  BatchTarget check;
+  const Promise<uint64_t> found;
+  check.use = [&](RedoBatch batch) -> Task<> {
+    differs = differs || !batch.zeros.empty();
+    for (const auto& [spot, content] : batch.writes) {
+      if (!differs && co_await disk.read({spot.offset, content.size()}) != content) differs = true;
+    }
+    if (differs) found.set(0);
+  };
+  const ComparedDisks compared{{part.from.volume, &disk}};
+  const auto list = [&](ExtentSink sink) -> Task<> {
+    co_await find_differing(moment, compared, folder.state(), std::move(sink), part);
+  };
+  const RestoreOptions how{.list_parts = list,
+                           .batch_bytes = limits.batch_bytes,
+                           .batches_in_flight = StepLimits::kBatches,
+                           .place = QueuePlace{&limits.fetches}};
+  const auto scratch = co_await folder.state().open(kDoubtsFile);
+  co_await folder.state().remove(kDoubtsFile);
+  co_await race(restore(moment, check, *scratch, how), found.get());
+  co_return !differs;
+}
 
 bool is_lost(const Held& held, const GroupState& state) {
   return held.time > state.time || held.time < state.first_point.value_or(Timestamp{}) ||

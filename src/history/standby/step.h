@@ -18,6 +18,7 @@ struct StepLimits {
 
 struct StepResult {
   uint64_t moved_bytes = 0;
+  uint64_t rotten_disks = 0;
   std::vector<std::string> saved;  // Paths of files with what was overwritten.
 };
 
@@ -28,6 +29,9 @@ struct StepResult {
 // With `drops_differences`, disks that the note does not know hold nothing worth keeping.
 Task<StepResult> prepare_step(Folder& folder, StandbyNote& note, Moment& target, Held held, OpenDisks& disks,
                               StepLimits& limits, bool drops_differences);
+
+// Whether a part of one volume is on its disk. Where checksums cannot show that, history's bytes are fetched.
+Task<bool> holds(StandbyDisk& disk, Moment& moment, SpotRange part, Folder& folder, StepLimits& limits);
 
 // Whether history no longer has the writes of a moment that was once a point.
 bool is_lost(const Held& held, const GroupState& state);

@@ -114,9 +114,9 @@ void Batch::scan(size_t share, uint64_t thinning) {
     const HostWrite& write = writes_[part.write];
     const ByteView content = write.content.view().subspan(part.offset, part.piece.length);
     if (part.covers.empty() && is_all_zero(content)) continue;
-    part.piece.checksum = piece_checksum(content);
-    if (content.size() > kSumBlock && (write.offset + part.offset) % kSumBlock == 0)
-      append_block_sums(content, part.sums);
+    part.sums =
+        PieceSums::of(content, content.size() > kSumBlock && (write.offset + part.offset) % kSumBlock == 0);
+    part.piece.checksum = static_cast<uint32_t>(part.sums.whole);
     size_t done = part.offset;
     const auto cut_until = [&](size_t end) {
       cut_into_blocks({volume_key(write),

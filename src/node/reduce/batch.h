@@ -63,7 +63,7 @@ class Batch {
     std::vector<size_t> new_folds;  // Those that no earlier part has.
     size_t size = 0;                // With all its folds' contents.
     size_t unfolded = 0;            // The contents of its new folds.
-    std::vector<uint32_t> sums;     // Of its 4 KiB blocks, if it has several, and they are the volume's.
+    PieceSums sums;                 // With its blocks', if it has several, and they are the volume's.
     bool is_zeros() const { return blocks.empty() && covers.empty(); }
   };
 

@@ -116,7 +116,7 @@ std::vector<BuiltFrame> BatchLane::build_pack(PackId pack, const FramePlan& plan
       build_part(part, builder, id);
       pieces.push_back(
           {static_cast<uint32_t>(part.piece.offset - offset), part.piece.length, part.piece.checksum});
-      if (!part.sums.empty()) sums.add({part.piece.offset, part.piece.length}, part.sums);
+      sums.add({part.piece.offset, part.piece.length}, part.sums);
     }
     offset = builder.end();
     literals += builder.literal_count();

@@ -20,6 +20,7 @@ struct StoredDirectory {
   uint64_t kept_bytes = 0;
   std::vector<uint32_t> head_sizes;  // As far as the last frame that has one.
   uint64_t block_sums_size = 0;
+  bool has_only_piece_sums = false;
 };
 
 }  // namespace
@@ -61,14 +62,14 @@ Bytes encode_directory(const PackDirectory& directory) {
   while (!head_sizes.empty() && head_sizes.back() == 0) head_sizes.pop_back();
   return encode(StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3),
                                 directory.hooks.length, directory.kept_bytes, head_sizes,
-                                directory.block_sums.length});
+                                directory.block_sums.length, directory.has_only_piece_sums});
 }
 
 PackDirectory decode_directory(PackId pack, const Bytes& encoded) {
   const auto stored = decode<StoredDirectory>(encoded);
   const Bytes expanded = expand_column(stored.numbers, kMaxNumbersSize);
   VarintReader numbers(expanded);
-  PackDirectory directory{.kept_bytes = stored.kept_bytes};
+  PackDirectory directory{.kept_bytes = stored.kept_bytes, .has_only_piece_sums = stored.has_only_piece_sums};
   FrameEntry last;
   while (!numbers.done()) {
     last.content = {pack, last.content.end(), numbers.get_below(kMaxFrameLength + 1)};

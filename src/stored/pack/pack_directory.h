@@ -21,10 +21,11 @@ struct FrameEntry {
 
 struct PackDirectory {
   std::vector<FrameEntry> frames;
-  Range hooks;               // Where the sample for the index is stored.
-  Range block_sums;          // Before the hooks. Empty if it has none.
-  uint64_t stored_size = 0;  // Of the whole object.
-  uint64_t kept_bytes = 0;   // What pieces may name, if it has folds or has been hollowed.
+  Range hooks;                       // Where the sample for the index is stored.
+  Range block_sums;                  // Before the hooks. Empty if it has none.
+  uint64_t stored_size = 0;          // Of the whole object.
+  uint64_t kept_bytes = 0;           // What pieces may name, if it has folds or has been hollowed.
+  bool has_only_piece_sums = false;  // Its `block_sums` have none of blocks.
 
   // The frames that hold a range. Throws kDamaged if it is empty, or reaches past the pack's content.
   std::span<const FrameEntry> frames_of(PackRange range) const;

@@ -122,9 +122,11 @@ Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_
     hooks.push_back(frame.hooks);
     sums.add(frame.sums);
   }
-  if (const BlockSums kept = sums.affordable(size_of(object)); !kept.empty())
+  if (const BlockSums kept = sums.affordable(size_of(object)); !kept.empty()) {
+    directory.has_only_piece_sums = !kept.has_blocks();
     directory.block_sums.length =
         object.emplace_back(encrypt(key, place_of(pack, "sums"), kept.encode())).size();
+  }
   directory.hooks.length = object.emplace_back(encrypt(key, place_of(pack, "hooks"), encode(hooks))).size();
   object.push_back(encrypt(key, place_of(pack, "directory"), encode_directory(directory)));
   std::vector<uint8_t> trailer(kTrailerSize);

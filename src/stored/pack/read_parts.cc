@@ -106,8 +106,9 @@ class PartsRead {
 
   // The rest of a piece costs only where it may lead to other frames, or to folds.
   bool is_read_in_blocks(const PackDirectory& pack, const FrameEntry& frame, const PiecePart& part) const {
-    return uses_sums_ && !pack.block_sums.empty() && (!frame.bases.empty() || pack.kept_bytes > 0) &&
-           part.piece.length > kLongestPage && whole_blocks_of(part).length < part.piece.length;
+    return uses_sums_ && !pack.block_sums.empty() && !pack.has_only_piece_sums &&
+           (!frame.bases.empty() || pack.kept_bytes > 0) && part.piece.length > kLongestPage &&
+           whole_blocks_of(part).length < part.piece.length;
   }
 
   Task<> add_pack(const std::vector<size_t>& indexes) {

@@ -1,9 +1,11 @@
 #include <sstream>
 
+#include "base/util/varint.h"
+#include "history/standby/rereading.h"
 #include "history/standby/service.h"
 #include "node/collect/jobs.h"
 #include "reader.h"
-#include "world/known_issue.h"
+#include "stored/pack/column.h"
 #include "world/sim_standby.h"
 
 namespace varve {
@@ -256,85 +258,157 @@ TEST(Comparison, FetchesAChanceMatchInAPieceThatIsOverwrittenInPart) {
   });
 }
 
-TEST(Comparison, FetchesWhatHasOnlyOneChecksumInAPackThatDiffers) {
-  simulate([](Estate& estate) -> Task<> {
+void compare_with_a_twin_page(size_t length) {
+  simulate([=](Estate& estate) -> Task<> {
     Sites sites(estate);
-    const auto pages = twins(estate, 4 * kKiB);
+    const auto pages = twins(estate, length);
     co_await sites.begin();
     co_await parallel_for(32, 32, [&](size_t page) {
       return sites.host.make(
-          make_write(page * 64 * kKiB, page == 16 ? pages.first : unique_bytes(estate.world, 4 * kKiB)));
+          make_write(page * 64 * kKiB, page == 16 ? pages.first : unique_bytes(estate.world, length)));
     });
     co_await estate.ship();
-    Bytes old = with_text(sites.host.primary->content(), kMiB, pages.second.text());
-    for (size_t page = 1; page < 32; page += 2) old = with_text(old, page * 64 * kKiB, "other");
+    co_await sites.folder.put("v.img", with_text(sites.host.primary->content(), kMiB, pages.second.text()));
+    EXPECT_EQ((co_await sites.catch_up()).sum.moved_bytes, 4 * kKiB);
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Comparison, FetchesOnlyAChanceMatchThatIsItsPacksOnlyChange) {
+  compare_with_a_twin_page(4 * kKiB);
+  compare_with_a_twin_page(8 * kKiB);
+}
+
+// As releases before 0.4.0 stored it.
+Bytes without_upper_halves(PackId pack, const Bytes& object) {
+  const PackTail whole = open_whole({}, pack, object);
+  const auto part = [&](Range range) { return object.slice(range.offset, range.length); };
+  std::vector<SealedFrame> frames;
+  frames.reserve(whole.directory.frames.size());
+  for (const FrameEntry& frame : whole.directory.frames)
+    frames.push_back({frame.content, frame.bases, {part(frame.stored)}});
+  const BlockSums sums = open_block_sums({}, pack, part(whole.directory.block_sums));
+  VarintWriter places;
+  std::string lower;
+  uint64_t end = 0;
+  sums.filter([&](Range piece) {
+    const auto blocks = sums.find(piece);
+    if (blocks.empty()) return false;
+    places.put(piece.offset - std::exchange(end, piece.end()));
+    places.put(piece.length);
+    lower.append(reinterpret_cast<const char*>(blocks.data()), blocks.size_bytes());
+    return true;
+  });
+  const std::vector<Column> columns{{Codec::kRaw, Bytes::copy_of(places.view())},
+                                    {Codec::kRaw, Bytes(lower)}};
+  frames.front().sums = BlockSums::decode(encode(columns));
+  return flatten(assemble_pack({}, frames));
+}
+
+TEST(Comparison, KeepsOfAnOlderPackOnlyWhatTwoChecksumsVouchFor) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    const auto piece = twins(estate, 8 * kKiB);
+    const auto block = twins(estate, 4 * kKiB);
+    co_await sites.begin();
+    co_await sites.host.make(make_write(0, piece.first));
+    co_await sites.host.make(make_write(kMiB, block.first));
+    co_await sites.host.make(
+        make_write(2 * kMiB, with_text(unique_bytes(estate.world, 8 * kKiB), 0, block.first.text())));
+    co_await estate.ship();
+    for (auto& [key, object] : estate.store.objects()) {
+      if (const auto pack = parse_pack_key(key)) object = without_upper_halves(*pack, object);
+    }
+    Bytes old = with_text(sites.host.primary->content(), 0, piece.second.text());
+    for (const uint64_t offset : {kMiB, 2 * kMiB}) old = with_text(old, offset, block.second.text());
     co_await sites.folder.put("v.img", old);
+    EXPECT_LT((co_await sites.catch_up()).sum.moved_bytes, kMiB);
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Standby, MendsRotBeforeItSaysThatItHasCaughtUp) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
     co_await sites.catch_up();
+    co_await sites.folder.change_unseen("v.img", 100, Bytes(std::string("rotten")));
+    const Bytes rotten = co_await sites.folder.content("v.img");
+    const Timestamp rotted = runtime().wall_time();
+    EXPECT_LT((co_await sites.catch_up()).held.value().verified.value(), rotted);
+
+    const standby::GroupStatus status = co_await sites.catch_up({.verify_within = 0s});
+    EXPECT_GT(status.held.value().verified.value(), rotted);
+    EXPECT_EQ(status.sum.moved_bytes, 4 * kKiB);
     EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_TRUE(co_await sites.with_saved(status) == rotten);
   });
 }
 
-TEST(Comparison, ChecksAMatchingPageByItsBlocksTooInAPackThatDiffers) {
+TEST(Standby, FindsAWriteDuringAKilledStepInItsNextPass) {
   simulate([](Estate& estate) -> Task<> {
     Sites sites(estate);
-    const auto pages = twins(estate, 8 * kKiB);
     co_await sites.begin();
-    co_await parallel_for(32, 32, [&](size_t page) {
-      return sites.host.make(
-          make_write(page * 64 * kKiB, page == 16 ? pages.first : unique_bytes(estate.world, 8 * kKiB)));
-    });
+    co_await sites.catch_up();
+    co_await sites.host.make(make_write(0, unique_bytes(estate.world, 4 * kKiB)));
     co_await estate.ship();
-    Bytes old = with_text(sites.host.primary->content(), kMiB, pages.second.text());
-    for (size_t page = 1; page < 32; page += 2) old = with_text(old, page * 64 * kKiB, "other");
-    co_await sites.folder.put("v.img", old);
-    EXPECT_LE((co_await sites.catch_up()).sum.moved_bytes, 17 * 8 * kKiB);
-    EXPECT_TRUE(co_await sites.is_current());
-  });
-}
-
-TEST(KnownIssue, AChanceMatchThatIsItsPacksOnlyChangeIsKept) {
-  expect_known_issue("the twin stays", [](bool is_twin) {
-    simulate([=](Estate& estate) -> Task<> {
-      Sites sites(estate);
-      const auto [right, wrong] = twins(estate, 4 * kKiB);
-      co_await sites.begin();
-      co_await sites.host.make(make_write(0, right));
-      co_await estate.ship();
-      const Bytes old = with_text(sites.host.primary->content(), 0, is_twin ? wrong.text() : "other");
-      co_await sites.folder.put("v.img", old);
-      co_await sites.catch_up();
-      EXPECT_TRUE(co_await sites.is_current()) << "the twin stays";
+    co_await sites.with_service({}, [&](standby::Service& service) -> Task<> {
+      service.start();
+      co_await sites.folder.changed.wait();
+    });
+    co_await sites.folder.put("v.img", with_text(co_await sites.folder.content("v.img"), kMiB, "mine"));
+    co_await sites.with_service({.verify_within = 2min}, [&](standby::Service& service) -> Task<> {
+      service.start();
+      co_await sleep_for(2min);
+      EXPECT_TRUE(co_await sites.is_current());
+      const uint64_t read = sites.folder.disk.bytes_read();
+      co_await sleep_for(2min);
+      EXPECT_LT(sites.folder.disk.bytes_read() - read, 3 * kVolume);
+      EXPECT_EQ(service.groups().at("g").sum.rotten_disks, 1);
     });
   });
 }
 
-TEST(KnownIssue, AStandbyDoesNotNoticeRot) {
-  expect_known_issue("it is not noticed", [](bool rots) {
-    simulate([=](Estate& estate) -> Task<> {
-      Sites sites(estate);
-      co_await sites.begin();
-      co_await sites.catch_up();
-      for (const std::string& name : co_await sites.folder.disk.list()) {
-        const auto file = co_await sites.folder.disk.open(name);
-        const Chain rot = {Bytes(std::string("rotten"))};
-        if (rots && file->size() == kVolume) co_await file->write(100, rot);
-      }
-      const std::string refusal = co_await sites.refusal();
-      const bool is_current = co_await sites.is_current();
-      EXPECT_TRUE(is_current || refusal != "none") << "it is not noticed";
-    });
-  });
-}
-
-// As a chance match of a checksum would look.
-TEST(Comparison, DoesNotTrustALoneMatchInAPackThatDiffers) {
+TEST(Standby, LeavesADeviceThatAnotherMachineHasWritten) {
   simulate([](Estate& estate) -> Task<> {
     Sites sites(estate);
     co_await sites.begin();
-    co_await sites.folder.put("v.img", with_text(unique_bytes(estate.world, kVolume), 0,
-                                                 sites.host.primary->content().text().substr(0, 4 * kKiB)));
-    EXPECT_EQ((co_await sites.catch_up({.drops_differences = true})).sum.moved_bytes, kVolume);
+    co_await sites.folder.put("v.img", sites.host.primary->content(), true);
+    co_await sites.with_service({.verify_within = 2min}, [&](standby::Service& service) -> Task<> {
+      service.start();
+      co_await sleep_for(2min);
+      EXPECT_TRUE(service.groups().at("g").held);
+      co_await sites.folder.change_unseen("v.img", kMiB, Bytes(std::string("mine")));
+      co_await sleep_for(2min);
+      EXPECT_FALSE(service.groups().at("g").held);
+    });
+    EXPECT_FALSE(co_await sites.folder.finish());
+    EXPECT_TRUE(co_await sites.holds(with_text(sites.host.primary->content(), kMiB, "mine")));
+    co_await sites.catch_up({.takes_back = true});
     EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Standby, SpreadsAPassOverItsVolumesAndEndsOneWhoseRestIsCutOff) {
+  simulate([](Estate&) -> Task<> {
+    const Timestamp last = runtime().wall_time();
+    const VolumeId first{1};
+    const VolumeId second{2};
+    standby::StandbyNote note{.held = standby::Held{.verified = last}};
+    Shapes& volumes = note.held.value().volumes;
+    volumes[first].size = volumes[second].size = 2 * kGiB;
+    Duration due = 4h;
+    for (const Spot from : std::vector<Spot>{{first, 0}, {first, kGiB}, {second, 0}}) {
+      EXPECT_FALSE(standby::due_slice(note, 8h, last + due - 1s));
+      const SpotRange slice = standby::due_slice(note, 8h, last + due + 1s).value();
+      EXPECT_EQ(slice, range_of(from.volume, from.offset, from.offset + kGiB));
+      standby::note_slice(note, slice, last + std::exchange(due, due + 1h));
+      EXPECT_EQ(note.held.value().verified, last);
+    }
+    volumes.erase(second);
+    standby::note_slice(note, standby::due_slice(note, 8h, last + due).value(), last + due);
+    EXPECT_EQ(note.held.value().verified, last + 4h);
+    co_return;
   });
 }
 
