@@ -43,14 +43,65 @@ The second was to number the bypasses, and let a volume's own report end its hol
 
 By reading, `Protection::join` had an old hole: a `gap` volume that went alone during its first vouch, with journals over 65% full, went on vouching before it had lapsed. It now lapses first. No test shows the old behaviour.
 
+## A right that no snapshot brings back
+
+The right was a flag in the note. A state directory that went back to before its group gained another host had it again, so that host could be bypassed at its start, and the log served the other host's writes without its own.
+Reading found a worse form: a snapshot from inside an earlier bypass started alone with no operator at all.
+
+The log cannot mend it. Every group across hosts began with one splitter that had the right, so holding whoever once had it would make each dead host cost moments.
+
+| Option | |
+| --- | --- |
+| Refuse every bypass at a start | Right, and the least code. But a splitter that crashes or is replaced in a long outage would hold its application again |
+| Believe the note within the boot that it names | A state directory can go back without a reboot |
+| A mark on the primary too | A host's snapshot has both |
+| Let the right expire, and hold the first host for that long after a newcomer | It rests on the clock of a machine that has gone back, and a long outage outlasts any term |
+| Let the operator say that the group has no other host | An option that frees production is added unread |
+| **Keep the right in the kernel's memory too** | Built. An empty file in `/dev/shm` is made when the right is saved, and removed before it is given up. A start needs that and the note |
+
+The kernel's keyring would do as well, but container runtimes commonly forbid its calls. A service's runtime folder is removed when it stops.
+
+**The price is a feature.** A `slow` group's host that reboots in an outage can no longer be bypassed, and a bypass ends with a reboot. That start has exactly the disks that a reverted host has. `--on-overload gap --max-stall 24h` still boots alone, and the refusal names it.
+`Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash` used to cut the power, and now kills the process. `Bypass.IsRefusedOnceAStateDirectoryIsBackBeforeANewcomer` has both kinds of crash and of snapshot.
+
+A mark belongs to one kernel and one user. If the right is given up by a splitter on another machine or under another user, with the same state directory, only the note says so. A bypass then passes if that directory goes back too, and
+is used again by the first, whose splitter had crashed and whose kernel has run all the while: `KnownIssue.AMachineThatHasFailedOverIsBypassedBesideANewcomer`. The first option would close that, so it is no limit.
+
+## A warning on a silent host's moments
+
+A cut-off cluster served the moments of a bypass as the group was before it, with no word. We had called a warning useless, since a dead host's moments would get it too. But it is true of those as well, and whoever restores one wants to know when the host was last heard.
+
+| Option | |
+| --- | --- |
+| Call them unproven | That says that saved writes may be missing, and a script that refuses such moments would lose a dead host's |
+| Warn of every moment after the last word | A healthy host speaks once a second, so nearly every `latest` would warn |
+| Wait for its next word, as in a `gap` group | Each `latest` would wait up to a second, and a reader of the store cannot wait |
+| **Warn once the splitter has been silent for as long as a bypass waits** | Built. It is worked out from the state as it was stored already, and costs no write anything |
+
+The warning must outlast the splitter's replacement, since that is when nobody will ever report. Another lineage, a move or a retirement therefore makes the silence suspect, which already means that a primary may have held bytes that history lacks.
+So a recovery from a host's death now lists its downtime as suspect. The tests are `Bypass.ASilentHostsMomentsHaveAWarningUntilItHasVouched` and `Bypass.ThatIsNeverReportedKeepsAWarning`.
+
+### What is left
+
+The silence counts from when a record arrives. If only the answers are lost, records arrive until the bypass begins, so a restore within the next 2 s has no warning. One made later has. A record that was held up on its way also hides the silence before it: a test found that, when a healed network delivered a killed splitter's last record.
+Each record could carry the log's last time that its host had heard, and the state could keep that. It changes a stored layout, and is not built: `KnownIssue.ABypassJustAfterAHostsLastWordHasNoWarning`.
+
 ## What no design could tell
 
-**A bypass that is not reported.** Take a `slow` group on one host. In one history the host dies at noon. In the other it is cut off at noon, and bypassed. The cluster and the store get the same messages in both, so they answer alike for one o'clock.
-A dead host must cost no moment, so that is served. A warning would be on every dead host's moments too, and a bypass cannot ask first, since it is for a cluster that cannot be reached. What is served is a state that the group had.
-A second model checked this. The cluster cannot tell, but a design could avoid it as below: give the right only to groups that accept a warning on a silent host's moments. So it stays [a known issue](../docs/known-issues.md#wrong-answers).
+**Whether a silent host is bypassed.** Take a `slow` group on one host. In one history the host dies at noon. In the other it is cut off at noon, and bypassed. The cluster and the store get the same messages in both, so they answer alike for one o'clock.
+A dead host must cost no moment, so that is served, and a bypass cannot ask first, since it is for a cluster that cannot be reached. What is served is a state that the group had, and the warning says when.
+If the host then goes back to a snapshot from before its bypass, it returns with just what a dead one has, so the warning goes. Those writes are on no disk.
 
-**A bypass after a state directory went back** stays a bug: `KnownIssue.AHostThatWentBackIsBypassedBesideANewcomer`. The host has just what it would have after a crash, and the cluster sees a dead host, so neither can tell.
-But a design could avoid it, at a price: refuse every bypass at a start, or give the right only to groups that may never gain a host.
+**A bypass on a host that has gone back with its memory.** Three histories begin with a group on one running host.
+
+| | Then | What is promised |
+| --- | --- | --- |
+| 1 | The host is cut off, and bypassed | Its writes go on |
+| 2 | The group gains a host. The first dies, and the second writes on | Those moments are served |
+| 3 | As 2, and a snapshot of the first, with its memory, from before the newcomer, resumes cut off and is bypassed | No torn group |
+
+The host of 3 has the memory, the disks and the messages of 1, so it must go on. The cluster of 3 has the messages of 2, so it must serve. That tears the group. A hypervisor may tell its guest of a revert, or set its clock, but need not.
+Only giving up 1 or 2 avoids it, and `--on-overload gap` is that choice.
 
 ## Checks
 

@@ -117,6 +117,14 @@ No rule at the start can part the two. Three other designs would:
 | Write the primary before the log | After a crash nothing says where the primary is ahead, unless each write first syncs a map of that |
 | Put the log's last writes on the primary at a start | A start would write a primary on a guess, which has destroyed restored disks |
 
+Three more were weighed for costing no write anything. None closes it.
+
+| Design | Why not |
+| --- | --- |
+| Pin the moment before each step that follows the primary | Every busy host's power cut would hold a week of history, and offer a rollback that nobody needs. The start's log names that moment instead |
+| Each write says how far the [intents](write-intents.md) are synced | No power cut leaves a state directory behind that, so only a clone that lacks just the last batch would pass. It changes the stored record, and is the next step |
+| Sync the intent, then the primary, then the log | Whatever the log has is then on the primary, so any clone shows. But it is three waits in a row where there are two, except in a sequential run |
+
 So it is no limit, and stays an open row, with `KnownIssue.ARecentCloneBecomesLatest`. A clone of a host whose state directory had failed is also served, but inside a gap, as a disk that lied is.
 
 The price is on the other side: a state directory that loses what it had synced looks like one that went back to a snapshot. Its disk must then equal `latest`, or have `--supersede`.

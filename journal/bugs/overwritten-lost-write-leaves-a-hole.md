@@ -86,3 +86,13 @@ The host now syncs each write's range beside the log's round trip, and a start f
 What is left needs every journal's disk to drop synced writes, and the state directory to do the same, or to have failed or hung, in one power cut. Journals, etcd, store and state directory are then those of an honest power cut a moment earlier.
 Only the primary differs, at an unknown place, so only [a whole read before serving](#the-design-that-lost-compare-before-serving) could tell. `KnownIssue.OverwrittenLostWriteLeavesAHole` shows that case.
 Lost changes beyond the 16 MiB that a start follows are left too, if no later intent shows that they were acknowledged. A design could close that, so it is no limit.
+
+## Rules that would cost no write anything
+
+Being honest afterwards is today's rule: the moments are unproven, and a difference makes them a gap and pins the moment before. What is left is a moment that is served with that warning. To refuse it needs a sign before the comparison.
+
+| Rule | Why not |
+| --- | --- |
+| Open a gap over the intents beyond 16 MiB | A large trim that waits through an honest power cut leaves the same intent, and a crash must cost no gap |
+| Beyond 16 MiB, follow only what reads as zeros | It covers a lost trim, and sends next to nothing. But on a device the start would read all of a range that was zeros already, and large writes are left |
+| Refuse a recheck's moments if the state directory had failed | The disks may all have been honest, and then right moments are refused |

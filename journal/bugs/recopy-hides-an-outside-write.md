@@ -94,3 +94,14 @@ That is a price on each write of every volume, and not on a rare path, so it is 
 
 It stays open. A splitter that read each range after its record was labelled and before it overwrote it, and kept a checksum of each page, would tell the two histories apart. That costs speed, and breaks no promise.
 A sighting that dies with its splitter could be kept in the state directory. Only a write that its unseen author undoes before any read is beyond every design.
+
+## Rules that would cost no write anything
+
+Each is honest afterwards, and none is built. A warning can only cover both histories, since they leave the same bytes.
+
+| Rule | Why not |
+| --- | --- |
+| A moment is suspect if a range was overwritten between it and the next comparison | That is every moment of every volume that is written |
+| The same, only for a crash's downtime | Every busy host overwrites something before its comparison ends, so each crash would mark its downtime. It leaves the other machine and the other name |
+| The same, before a gap's copy | Each stall of a `gap` group would mark up to a week |
+| After a crash, keep checksums before overwrites, as a recheck does | It finds the write made just after a crash, with no false warning. But until the comparison ends each first write to a range waits for a read and a sync, so it is not free |

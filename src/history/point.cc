@@ -9,6 +9,7 @@
 #include "base/util/units.h"
 #include "history/last_change.h"
 #include "history/point_refusal.h"
+#include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 
@@ -334,6 +335,15 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
         fmt::format("{}@{} is suspect: it has every saved write, but a primary may have been changed "
                     "behind its splitter's back at some time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
+  }
+  for (const auto& [id, volume] : state.volumes) {
+    const std::optional<Outage> silence = possible_bypass(state, volume);
+    if (!silence || !silence->contains(time)) continue;
+    caveats.warnings.push_back(
+        fmt::format("{}@{} is the group as it was at {}, when its host was last heard. It has every saved "
+                    "write, but none that the host has made in a bypass since",
+                    source.group(), format_time(time), format_time(silence->from)));
+    break;
   }
   const std::vector<Outage> unconfirmed = unconfirmed_times(state);
   if (const Outage* stretch = find_outage(unconfirmed, time);

@@ -63,6 +63,7 @@ Task<> HostMachine::live() {
   ClusterClient cluster(rpc, estate_.addresses());
   splitter::SplitterOptions options{
       .copy_rate = spread(estate_.world, estate_.plan.hard_on_hosts ? 20'000 : 200'000, 100'000'000)};
+  options.boot_marks = boot_marks_;
   if (supersedes_) options.supersedes_until = Timestamp::max();
   options.on_failure = std::bind_front(&HostMachine::note_failure, this);
   uint64_t bytes = 0;

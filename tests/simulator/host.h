@@ -36,6 +36,7 @@ class HostMachine : public Machine {
   Phase phase_ = Phase::kStarting;
   bool terminated_ = false;
   bool supersedes_ = false;  // Its operator agrees to serve the disks as they are, once a start has asked.
+  std::shared_ptr<splitter::BootMarks> boot_marks_ = splitter::marks_in_memory();
   Signal changed_;
   Signal bypass_ordered_;
 };

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import sys
 import time
 from pathlib import Path
@@ -89,6 +90,23 @@ def test_it_starts_a_host_that_crashed_with_the_cluster(lab):
     wait_until(lambda: any(gap["to"] for gap in lab.group("g")["gaps"]), "the gap to close")
     lab.wait("g", "protected")
     assert_mirrored(lab, "g", "a", "b")
+
+
+def test_it_is_refused_once_a_state_directory_is_back_before_a_newcomer(lab):
+    lab.create_group("g")
+    host = lab.protect("g/a")
+    state = host.log.with_suffix("")
+    host.kill()
+    run("cp", "-a", state, lab.dir / "snapshot")
+    host.start()
+    lab.protect("g/b")
+    lab.kill(*lab.names("node"))
+    host.kill()
+    shutil.rmtree(state)
+    (lab.dir / "snapshot").rename(state)
+    host.start(wait=False)
+    wait_until(lambda: bypass(lab, host, "--yes", expect=None).stdout, "an answer")
+    assert outcomes(lab, host, expect=1) == {"g": "refused"}
 
 
 def cut_off(folder):

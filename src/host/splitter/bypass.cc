@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/splitter/volume.h"
+#include "stored/format/bypass_rule.h"
 
 namespace varve::splitter {
 namespace {
@@ -10,16 +11,14 @@ namespace {
 using Kind = BypassOutcome::Kind;
 using Group = std::vector<Protection*>;
 
-// A log that saves a record within this time holds nobody up, and a gap would buy nothing.
-constexpr Duration kLastChance = 2s;
-
 // A volume that is still starting may be slow for reasons of its own, so the others speak for the log.
 Task<bool> log_answers(const Group& group) {
   Group served;
   std::ranges::copy_if(group, std::back_inserter(served), &Protection::takes_writes);
   size_t answered = 0;
   const Group& asked = served.empty() ? group : served;
-  co_await race(sleep_for(kLastChance), parallel_for(asked.size(), asked.size(), [&](size_t index) -> Task<> {
+  co_await race(sleep_for(kWaitBeforeBypass),
+                parallel_for(asked.size(), asked.size(), [&](size_t index) -> Task<> {
                   co_await asked[index]->until_log_answers();
                   ++answered;
                 }));
@@ -42,8 +41,9 @@ BypassOutcome judge(const Group& group) {
   if (std::ranges::none_of(group, &Protection::may_bypass)) {
     return {Kind::kRefused,
             "its volumes cannot start without the cluster: they are new here, have another disk, share the "
-            "group with another splitter, or told the cluster that they had stopped. To go on anyway, stop "
-            "the splitter and use the primaries directly. They are then copied in full"};
+            "group with another splitter, told the cluster that they had stopped, or have not reached it "
+            "since this host booted. To go on anyway, stop the splitter and use the primaries directly. They "
+            "are then copied in full. A group with `--on-overload gap --max-stall 24h` starts alone"};
   }
   return {Kind::kBypassed};
 }

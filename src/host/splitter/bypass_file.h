@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/io/disk.h"
+#include "host/splitter/boot_marks.h"
 #include "protocol/bypass_messages.h"
 #include "protocol/cluster_client.h"
 
@@ -35,6 +36,8 @@ class BypassFile {
   // Once it is durable, `begin` is called for each group. It shows in unreported() from then, if that agrees.
   Task<> record(BypassAct act, std::map<std::string, Timestamp> log_times,
                 std::function<bool(const std::string&)> begin);
+
+  std::shared_ptr<BootMarks> rights;  // One for each volume that may bypass.
 
  private:
   Task<> save(const StoredBypasses& content);

@@ -89,8 +89,10 @@ Task<> follow_primary(Replica& replica, Attachment& log, VolumeView& view, std::
   if (!bytes) {
     for (const Range& range : ranges) ledger.mark_dirty(range);
   } else if (*bytes > 0) {
-    spdlog::info("{}: history has followed its primary in {} that was being written at the crash",
-                 replica.name.text(), format_size(*bytes));
+    spdlog::info(
+        "{}: history has followed its primary in {} that was being written at the crash. If this host is a "
+        "clone or has gone back, some of that was acknowledged: {}@position:{} has every saved write",
+        replica.name.text(), format_size(*bytes), replica.name.group, view.position);
   }
 }
 

@@ -41,7 +41,7 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
-  may_have_noted_bypass_ = note_.may_bypass;
+  recall_right_to_bypass();
   if (opener_.lineage().is_in_question()) note_.forbid_going_alone();
   begin_looking();
   life_.spawn(live());
@@ -281,7 +281,10 @@ Task<> Protection::stop() {
   note_acknowledged();
   const bool is_whole = path.is_idle() && replica_.is_reconciled() && knows_last_write();
   log_answers = log_answers && is_whole && path.logging_period();
-  if (log_answers) note_.may_bypass = false;  // So its group can gain another host, and wait for nobody.
+  if (log_answers) {  // So its group can gain another host, and wait for nobody.
+    note_.may_bypass = false;
+    replica_.host.bypasses.rights->erase(mark_of_right());
+  }
   co_await replica_.take_stock();
   note_.stopped = is_whole;
   co_await replica_.ledger.save();

@@ -129,6 +129,9 @@ class Protection {
   bool starts_in_bypass() const;
   Task<> interrupt_start_for_bypass(Instant began);
   bool can_ask_to_bypass(const WriteReply& progress) const;
+  uint64_t mark_of_right() const;
+  void recall_right_to_bypass();
+  void allow_bypass();
   Task<> forbid_bypass();
 
   Replica& replica_;

@@ -42,7 +42,7 @@ std::optional<UnreportedBypass> Protection::unreported_bypass() const {
 
 bool Protection::starts_in_bypass() const { return !is_serving() && note_.may_bypass && unreported_bypass(); }
 
-// A bypass outlasts a restart, but the cluster gets its chance first.
+// A bypass outlasts a restart of the splitter, but the cluster gets its chance first.
 Task<> Protection::interrupt_start_for_bypass(Instant began) {
   while (!is_serving()) {
     co_await sleep_for(kGlance);
@@ -58,8 +58,25 @@ bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
          progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
 }
 
+uint64_t Protection::mark_of_right() const {
+  return checksum(
+      as_view(fmt::format("{} {} {}", replica_.primary.boot(), note_.group, replica_.name.volume)));
+}
+
+// A state directory may have gone back to before the right was given up. The mark cannot have.
+void Protection::recall_right_to_bypass() {
+  may_have_noted_bypass_ = note_.may_bypass;
+  if (!replica_.host.bypasses.rights->has(mark_of_right())) note_.may_bypass = false;
+}
+
+void Protection::allow_bypass() {
+  note_.may_bypass = may_have_noted_bypass_ = true;
+  replica_.host.bypasses.rights->put(mark_of_right());
+}
+
 Task<> Protection::forbid_bypass() {
   note_.may_bypass = false;
+  replica_.host.bypasses.rights->erase(mark_of_right());
   if (may_have_noted_bypass_) co_await replica_.ledger.save();
   may_have_noted_bypass_ = false;
 }

@@ -113,7 +113,7 @@ Task<> Protection::vouch() {
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
   promised_ = promise;
   withdrawn_at_ = std::min(withdrawn_at_, now());
-  if (asks_to_bypass) note_.may_bypass = may_have_noted_bypass_ = true;
+  if (asks_to_bypass) allow_bypass();
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
 }

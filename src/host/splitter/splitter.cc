@@ -24,6 +24,7 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
             options.claims},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
+  host_.bypasses.rights = options.boot_marks;
   host_.inherited = options.inherited;
   host_.fills = options.fills;
   host_.checked_first = options.checked_first;

@@ -23,6 +23,7 @@ struct SplitterOptions {
   uint64_t copy_head_start = 512 * kMiB;  // What first copies may have unshipped, however slowly it drains.
   std::map<std::string, Hooks> hooks;     // By group.
   Shell shell;
+  std::shared_ptr<BootMarks> boot_marks = marks_in_memory();
   // Volumes that an older splitter served until this process ended it. They have every acknowledged write.
   std::set<std::string> inherited;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.

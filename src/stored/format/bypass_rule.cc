@@ -50,4 +50,15 @@ bool is_overtaken(const GroupState& state, const Vouch& vouch) {
          *vouch.may_bypass_after < state.one_splitter_since.value_or(Timestamp::max());
 }
 
+std::optional<Outage> possible_bypass(const GroupState& state, const VolumeState& volume) {
+  if (!volume.may_bypass || volume.phase == VolumePhase::kFirstCopy) return std::nullopt;
+  Timestamp heard;  // Its volumes go alone together, so any of them speaks for all.
+  for (const auto& [id, sibling] : state.volumes) {
+    if (sibling.splitter == volume.splitter) heard = std::max(heard, sibling.clean_at);
+  }
+  const Timestamp last = state.before_outages(volume.settled_until(state.time));
+  if (last <= heard + kWaitBeforeBypass) return std::nullopt;
+  return Outage{heard, last + 1ns};
+}
+
 }  // namespace varve

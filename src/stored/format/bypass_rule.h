@@ -10,6 +10,9 @@
 
 namespace varve {
 
+// A log that saves a record within this time holds nobody up, and a gap would buy nothing.
+constexpr Duration kWaitBeforeBypass = 2s;
+
 // Call these as a volume is attached, and after one has come or gone.
 void note_splitter(VolumeState& volume, const Attach& details);
 void count_splitters(GroupState& state);
@@ -22,6 +25,9 @@ void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timesta
 
 // Whether the volume may have bypassed the log since it made this vouch, while others went on.
 bool is_overtaken(const GroupState& state, const Vouch& vouch);
+
+// The points since its splitter was last heard, if they may be in a bypass. They are served with a warning.
+std::optional<Outage> possible_bypass(const GroupState& state, const VolumeState& volume);
 
 // As in WriteReply.
 inline uint32_t bypass_needs(const GroupState& state) {

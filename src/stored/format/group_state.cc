@@ -122,6 +122,12 @@ void suspect_before_gap(GroupState& state, const VolumeState& volume, Timestamp 
   limit_suspect(state.suspect);
 }
 
+// For a volume whose splitter may never say whether it was bypassed.
+void suspect_silence(GroupState& state, const VolumeState& volume) {
+  if (const auto silence = possible_bypass(state, volume)) insert_stretch(state.suspect, *silence);
+  limit_suspect(state.suspect);
+}
+
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
   if (details.bypassed_at) hold_bypassers_from(state, volume, *details.bypassed_at);
@@ -187,6 +193,7 @@ void assign(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
   if (volume.is_awaited()) volume.former_host = std::string(volume.awaited_host());
   volume.host = record.payload.text();
+  suspect_silence(state, volume);
   stop_expecting(state, volume, record.time);
   volume.clean_at = record.time;
 }
@@ -198,6 +205,7 @@ void attach(GroupState& state, const Record& record) {
   volume.host = details.host;
   volume.session = details.session;
   if (std::exchange(volume.lineage, details.lineage) != details.lineage) {
+    suspect_silence(state, volume);
     abandon_check(state, volume);
     volume.is_filling = false;
   }
@@ -257,6 +265,7 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
 
 void retire(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
+  suspect_silence(state, volume);
   if (record.kind == RecordKind::kRetire) withhold(state, volume, record.time - 1ns);
   stop_expecting(state, volume, record.time);
   if (volume.is_awaited()) lapse(state, volume, record.time - 1ns);

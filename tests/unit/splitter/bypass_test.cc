@@ -1,3 +1,4 @@
+#include "history/point.h"
 #include "protocol/access_messages.h"
 #include "unit/splitter/estate.h"
 #include "world/known_issue.h"
@@ -6,12 +7,21 @@ namespace varve::splitter {
 namespace {
 
 using Outcome = BypassOutcome::Kind;
+using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 Task<Outcome> bypass(TestHost& host) { co_return (co_await host.bypass()).at("g").kind; }
 
 Task<std::optional<ErrorCode>> refusal_of_now(Estate& estate) {
   co_return co_await failure_of(estate.restore(co_await Estate::moment()));
+}
+
+Task<std::vector<std::string>> warnings_at(Estate& estate, Timestamp time, bool from_store = false) {
+  Archive archive({*estate.admin_store, {}}, 8 * kMiB);
+  Source source(archive, "g", from_store ? nullptr : &estate.admin);
+  const Timestamp resolved = co_await resolve_point(source, Resolved{time});
+  co_return caveats_of(source, Resolved{time}, resolved).warnings;
 }
 
 Task<> cut_off_and_bypass(TestHost& host) {
@@ -174,13 +184,13 @@ TEST(Bypass, AVolumeThatReturnsWithoutItsSiblingMakesNoTornPoint) {
   });
 }
 
-TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
+TEST(Bypass, StartsACrashedSplitterAndOutlastsItsNextCrash) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
     co_await host.scribble(3);
     const Bytes content = host.primary->content();
-    host.power_cut();
+    host.kill();
     co_await sleep_for(2s);
     const Timestamp before = co_await Estate::moment();
     host.cut_off();
@@ -195,11 +205,13 @@ TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
     EXPECT_LT(now() - ordered, 3s);
     co_await host.scribble(3);
     const Timestamp inside = co_await Estate::moment();
-    host.power_cut();
+    host.kill();
     co_await host.start();
     co_await host.scribble(3);
 
+    host.power_cut();
     estate.network.heal();
+    co_await host.start();
     co_await sleep_for(20s);
     co_await host.expect_mirrored();
     EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
@@ -207,29 +219,120 @@ TEST(Bypass, StartsACrashedHostAndOutlastsItsNextCrash) {
   });
 }
 
-TEST(KnownIssue, AHostThatWentBackIsBypassedBesideANewcomer) {
-  expect_known_issue("the group tears", [](bool goes_back) {
+enum class Past : uint8_t { kPlain, kInBypass, kOnAnotherMachine };
+
+void expect_refusal_after_going_back(Past past, void (TestHost::*crash)()) {
+  simulate([=](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    TestHost second(estate, kSize, "other");
+    second.volume_name = "w";
+    co_await first.protect();
+    if (past == Past::kInBypass) co_await cut_off_and_bypass(first);
+    co_await sleep_for(2s);
+    auto snapshot = first.state.take_copy();
+    const auto marks = first.options.boot_marks;
+    if (past == Past::kOnAnotherMachine) {
+      first.kill();
+      first.options.boot_marks = marks_in_memory();
+      co_await first.start();
+    }
+    estate.network.heal();
+    co_await sleep_for(20s);
+    co_await second.protect();
+    co_await sleep_for(2s);
+    std::invoke(crash, first);
+    first.state.put_back(snapshot);
+    first.options.boot_marks = marks;
+    first.cut_off();
+    const Promise<> started;
+    Scope starting;
+    starting.spawn(deliver(first.start(), started));
+    co_await sleep_for(5s);
+    EXPECT_EQ(co_await bypass(first), Outcome::kRefused) << "the group tears";
+    co_await sleep_for(20s);
+    EXPECT_FALSE(started.settled());
+  });
+}
+
+TEST(Bypass, IsRefusedOnceAStateDirectoryIsBackBeforeANewcomer) {
+  for (const Past past : {Past::kPlain, Past::kInBypass}) {
+    for (const auto crash : {&TestHost::power_cut, &TestHost::kill})
+      expect_refusal_after_going_back(past, crash);
+  }
+}
+
+TEST(KnownIssue, AMachineThatHasFailedOverIsBypassedBesideANewcomer) {
+  expect_known_issue("the group tears", [](bool fails_over) {
+    expect_refusal_after_going_back(fails_over ? Past::kOnAnotherMachine : Past::kPlain, &TestHost::kill);
+  });
+}
+
+TEST(Bypass, ASilentHostsMomentsHaveAWarningUntilItHasVouched) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Timestamp before = co_await Estate::moment();
+    EXPECT_THAT(co_await warnings_at(estate, before), IsEmpty());
+    co_await host.scribble(1);
+    host.power_cut();
+    co_await sleep_for(3s);
+    const Timestamp silent = co_await Estate::moment();
+    EXPECT_TRUE(co_await estate.restore(silent) == host.primary->content());
+    EXPECT_THAT(co_await warnings_at(estate, silent), ElementsAre(HasSubstr("last heard")));
+    EXPECT_THAT(co_await warnings_at(estate, before), IsEmpty());
+    co_await host.protect();
+    EXPECT_THAT(co_await warnings_at(estate, silent), IsEmpty());
+
+    co_await host.stop();
+    co_await sleep_for(3s);
+    EXPECT_THAT(co_await warnings_at(estate, co_await Estate::moment()), IsEmpty());
+  });
+}
+
+TEST(Bypass, ThatIsNeverReportedKeepsAWarning) {
+  enum class Sequel : uint8_t { kAnotherDisk, kMoved, kRetired };
+  for (const Sequel sequel : {Sequel::kAnotherDisk, Sequel::kMoved, Sequel::kRetired}) {
+    simulate([=](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      TestHost next(estate, kSize, sequel == Sequel::kMoved ? "other" : "host");
+      co_await host.protect();
+      const Timestamp before = co_await Estate::moment();
+      co_await host.scribble(1);
+      next.primary->tamper(make_write(0, host.primary->content()), sim::SimPrimary::Trace::kNone);
+      co_await cut_off_and_bypass(host);
+      const Timestamp inside = co_await Estate::moment();
+      EXPECT_THAT(co_await warnings_at(estate, inside), ElementsAre(HasSubstr("in a bypass")));
+      host.kill();
+      estate.network.reset_connections("host");  // Its last records are lost too.
+      estate.network.heal();
+      if (sequel != Sequel::kAnotherDisk) {
+        ReassignVolumeRequest request{.volume = "v"};
+        if (sequel == Sequel::kMoved) request.host = "other";
+        co_await estate.admin.call_leader("g", request, 5s);
+      }
+      if (sequel != Sequel::kRetired) co_await next.protect();
+      co_await estate.ship();
+      for (const bool from_store : {false, true}) {
+        EXPECT_THAT(co_await warnings_at(estate, inside, from_store), ElementsAre(HasSubstr("is suspect")));
+        EXPECT_THAT(co_await warnings_at(estate, before, from_store), IsEmpty());
+      }
+    });
+  }
+}
+
+TEST(KnownIssue, ABypassJustAfterAHostsLastWordHasNoWarning) {
+  expect_known_issue("it has no warning", [](bool is_one_way) {
     const auto body = [=](Estate& estate) -> Task<> {
-      TestHost first(estate);
-      TestHost second(estate, kSize, "other");
-      second.volume_name = "w";
-      co_await first.protect();
-      co_await sleep_for(2s);
-      auto snapshot = first.state.take_copy();
-      co_await second.protect();
-      co_await sleep_for(2s);
-      first.power_cut();
-      if (goes_back) first.state.put_back(snapshot);
-      first.cut_off();
-      const Promise<> started;
-      Scope starting;
-      starting.spawn(deliver(first.start(), started));
-      co_await sleep_for(5s);
-      if (co_await bypass(first) == Outcome::kRefused) co_return;
-      co_await started.get();
-      co_await first.scribble(3);
-      co_await second.scribble(3);
-      EXPECT_EQ(co_await refusal_of_now(estate), ErrorCode::kInGap) << "the group tears";
+      TestHost host(estate);
+      co_await host.protect();
+      for (const auto& [node, machine] : estate.machines) estate.network.cut(node, "host");
+      if (!is_one_way) host.cut_off();
+      co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+        if (part == 0) co_await bypass(host);
+        if (part == 1) co_await sleep_for(500ms);
+        co_await host.scribble(1);
+      });
+      EXPECT_FALSE((co_await warnings_at(estate, co_await Estate::moment())).empty()) << "it has no warning";
     };
     simulate(body, {}, 1);
   });

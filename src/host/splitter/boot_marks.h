@@ -1,0 +1,24 @@
+// Marks that outlast a process, but not its machine's boot. No snapshot of a disk brings one back.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+namespace varve::splitter {
+
+class BootMarks {
+ public:
+  virtual ~BootMarks() = default;
+
+  virtual bool has(uint64_t mark) const = 0;
+  virtual void put(uint64_t mark) = 0;    // It may be lost at any time.
+  virtual void erase(uint64_t mark) = 0;  // Throws if it stays.
+};
+
+// Empty files in /dev/shm, which count only for the user who made them.
+std::shared_ptr<BootMarks> marks_in_kernel();
+
+// They last as long as the result does.
+std::shared_ptr<BootMarks> marks_in_memory();
+
+}  // namespace varve::splitter
