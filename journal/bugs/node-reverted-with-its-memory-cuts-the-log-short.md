@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [an open gap](#an-open-gap-takes-nothing-back).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [what a salvage leaves](#what-a-salvage-leaves).
 
 ## How it showed
 
@@ -255,7 +255,7 @@ A new leader counts from nothing, which is enough: every copy of its epoch has a
 
 ## An open gap takes nothing back
 
-This stays open: `KnownIssue.ASilentCopyGivesNothingBackIntoAnOpenGap`. The plan was to put the writes back at the gap's start. A log grows only at its end, so the nearest thing is to append them, and part the gap for one moment.
+This stayed open until [the salvage](#salvage). The plan was to put the writes back at the gap's start. A log grows only at its end, so the nearest thing is to append them, and part the gap for one moment.
 That is right only if history at the end still equals history at the gap's start. By reasoning it does not, in either case of the row:
 
 | The gap's cause | What lies between its start and the log's end |
@@ -273,6 +273,53 @@ The rule holds as written. These were found by reading:
 | Finding | State |
 | --- | --- |
 | A lapse with a time in its offset and no payload escaped the limit on how far back a host can open a gap. No splitter sends one | Refused now: `GoneBack.ALapseCannotReachBackWithoutItsLimit` |
-| A failover that a live copy ends, beside a silent one, does not ask the nodes. If that copy has gone back past a gap that etcd had not noted, the gap's earlier moments are points until the silent copy or the splitter is heard | Not mended. Asking would make every failover wait for the slowest node |
+| A failover that a live copy ends, beside a silent one, does not ask the nodes. If that copy has gone back past a gap that etcd had not noted, the gap's earlier moments are points until the silent copy or the splitter is heard | [Mended since](#a-failover-asks-its-new-copies) |
 | A node repeats a known gap with a later position. If only ticks after it are lost, the recovery opens a new gap | Harmless: committed records are gone, and nothing shows that they were ticks |
 | After a power cut, each group asks every node | Not measured with many groups and nodes |
+
+## Salvage
+
+A volume in an open gap lacks the lost writes until its splitter has copied it again. If the host was lost first, the silent copy had the only ones, and was told to drop them.
+The rule is now that **a silent copy keeps its records while a gap is open, and if nobody closes the gap they make one moment inside it** (`node/log/salvage.h`).
+
+The leader compares the log's end with the moment at which the two logs parted, appends that moment's bytes wherever they differ, and then the copy's writes. Then it parts the gap at its last record.
+
+| Option | Verdict |
+| --- | --- |
+| Append them only if nothing was written inside the gap | Passes the old test, but a splitter attaches again within milliseconds |
+| Lay them under what was written inside the gap | Would keep the newer writes too. But nothing shows that the host wrote nothing alone in between, so it could be a mix |
+| Let the splitter keep each record until etcd has noted it | Its memory would have no bound while etcd is down, and a crash loses it |
+| Let history branch | Every reader, the shipper and collection assume one line of positions |
+| **Take the volume back, and replay** | Built. Readers need no change. A try that is cut short needs no record either, as the next comparison takes it back |
+
+| Question | Chosen, and why |
+| --- | --- |
+| When? | Once every splitter in the gap has been silent for a minute. It voids what they have copied, and a live one brings the same writes |
+| Which records does the log lack? | The placement has each volume's last write at the failover. The state's own numbers no longer say, since a new session uses them again |
+| Other hosts' volumes | Never taken back. Our first design did, to make a true moment of the group. That would have buried their later writes, which retiring the lost volume makes restorable |
+| And if they have been written since? | The moment is withheld until the lost host is given up, which means just that: exact for the others, an earlier state of this one |
+| The records' numbers | They go on from the volume's last, as copies. So its last change stays, and a host that returns is not taken for a clone |
+| A later epoch loses every copy | The parting moves back to what survived. Otherwise the replay would begin on content that is gone |
+| The copy's journal | It drops what it shares with shipped history. A copy of a volume can take hours, and a pinned backlog would fill it |
+
+The tests are `Salvage.*`, which restore bytes through the cluster and from the store alone. They replace the known issue's test, whose nodes had no store.
+It costs about 350 lines, and some 20 bytes for each volume in the placement while a copy is listed. The write path is as before. A salvage reads all that the group wrote inside the gap, which was not timed.
+A host that is cut off for a minute inside such a gap begins its copy again, even if the silent copy's extra records were never acknowledged: nothing tells which they are.
+The simulator's hosts are away for less than a minute, so its seeds do not reach a salvage.
+
+## What a salvage leaves
+
+These were found by reading. The moments are refused in each.
+
+| Case | Why |
+| --- | --- |
+| An operator closes the gap from another disk, or retires the volume, before the salvage | The volume has a later history by then, and the copy is told to drop its records. Only a history that branches could keep both |
+| The copy is away for longer than every write is kept, and the gap began before one of its volumes' last writes in the log | The parting is thinned away. The gap's start stands in only where the volume was the same then. The copy keeps its records, and the leader logs why |
+| A volume was added inside the gap, or the lost records end inside a copy, a step or a rollback | There is no whole content to go back to, or to end with. The writes up to the last whole one come back in the second case |
+| Two silent copies are damaged in different places | The first to answer gives what it has |
+
+## A failover asks its new copies
+
+A live copy that had gone back past a gap's record ended the epoch beside a silent one, and etcd had not noted the gap. The gap's earlier moments were then points again.
+Asking every node was rejected, since each failover would wait for the slowest. But a leader tells *every* node of such a gap, so any one will do, and the failover waits for its new copies anyway. It now asks those, for one more round trip.
+`GoneBack.AFailoverBesideASilentCopyHearsOfAGapFromItsNewCopy` tests it. If they missed the news or have restarted since, the gap still returns only with its splitter.

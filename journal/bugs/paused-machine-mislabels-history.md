@@ -122,3 +122,15 @@ Two cases are left, both by reading:
 
 - **A short pause**, as above. To the copy, a write that was labelled 10 ms early is one that took 10 ms longer. A warning from each label to its receipt would be true of both, so ordinary failovers under load would leave one.
 - **Copies that are also cut off** from the other nodes for over 2 s, and are then all lost. Their last good round is older than is assumed. Only a leader that logs how long it has gone without most nodes would tell.
+
+## Both cases have a test, and neither is a limit
+
+| Test in `KnownIssue` | The label is early by | What would close it |
+| --- | --- | --- |
+| `PausedMachineMislabelsHistoryIfThePauseIsShorterThanTheWrite` | 19 ms, after a pause of 20 ms that follows writes of 120 ms | A successor that warns from each unconfirmed label to the copy's receipt |
+| `PausedMachineMislabelsHistoryIfItsCopiesAreCutOffAndThenLost` | The whole pause: 40 ms there | A leader that logs since when most nodes have not borne its clock out |
+
+We tried to argue that the first is a limit, since to the copy a pause looks like a slow message. But the copy's time of receipt lies between the sending and the acknowledgement in both histories, so a design that labelled by it would be right in both.
+It is within the [stated precision](../../docs/design/time.md#precision), which allows a write's own time in flight.
+
+For the second we looked at `unconfirmed_after`, which a successor already turns into a lasting warning. But a reader waits while that is set and no host objects. So with half of the nodes down, every restore to a recent time would fail. It needs a field of its own, and was not built.

@@ -242,6 +242,12 @@ void Copies::tidy(GroupId group, const Placement& placement, const GroupState& r
   }
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
+  // One shared record stays, to show how far the stream had come.
+  for (const UnheardCopy& copy : placement.unheard) {
+    const Position shipped = std::min(copy.shared(), released.position);
+    if (copy.holder.node == self && shipped != Position{} && journal_.streams().contains({group, copy.epoch}))
+      journal_.trim({group, copy.epoch}, shipped - 1);
+  }
   trim({group, released.position, kept});
 }
 

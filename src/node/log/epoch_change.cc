@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "node/log/choose_nodes.h"
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
+#include "node/log/salvage.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
@@ -199,6 +202,18 @@ std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
   return spans;
 }
 
+// A log that has lost records may now part from an earlier silent copy sooner.
+void list_unheard(Placement& placement, const LogEnd& end, const std::optional<LostTail>& loss,
+                  const GroupState& released) {
+  if (placement.unheard.empty() && end.unheard.empty()) return;
+  const Parting parting = parting_at(state_at_end(end.tail));
+  for (const UnheardCopy& copy : end.unheard) placement.unheard.emplace_back(copy).parting = parting;
+  for (UnheardCopy& copy : placement.unheard) {
+    if (copy.parting.position > parting.position) copy.parting = parting;
+    if (loss && copy.parting.position >= loss->first) copy.parting = parting_at(released);
+  }
+}
+
 Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& group, const LogSpan& open,
                                           const EpochChange& change) {
   if (!change.copies.empty()) co_return change.copies;
@@ -230,10 +245,9 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
 
 // For a log that may have lost records. Its leader may have told other nodes of a gap that etcd never heard
 // of.
-Task<NewRefusals> ask_nodes_for_refusals(LogContext& context, GroupId group, Position noted) {
+Task<NewRefusals> ask_nodes_for_refusals(LogContext& context, GroupId group, Position noted,
+                                         std::vector<NodeName> nodes) {
   NewRefusals newest{.as_of = noted};
-  std::vector<NodeName> nodes;
-  for (const auto& [node, info] : context.directory.nodes().all()) nodes.push_back(node);
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
       NewRefusals heard =
@@ -293,9 +307,16 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   LogEnd end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
   if (end.cut_short || end.doubt != Doubt::kNone) {
     log.note = co_await load_note(context.kv, group.id, old.value);  // As of the seal.
-    log.heard = co_await ask_nodes_for_refusals(context, group.id, log.note.value.refusals.as_of);
-    end.cut_short |= !log.heard.gaps.empty() && log.heard.as_of > end.tail.end().position;
+    const auto all = context.directory.nodes().all() | std::views::keys;
+    log.heard = co_await ask_nodes_for_refusals(context, group.id, note.value.refusals.as_of,
+                                                {all.begin(), all.end()});
+  } else if (!end.unheard.empty()) {
+    // Every node was told, so it asks only those for which the failover must wait anyway.
+    std::vector<NodeName> others = copies;
+    std::erase_if(others, [&](const NodeName& node) { return node == end.survivor; });
+    log.heard = co_await ask_nodes_for_refusals(context, group.id, note.value.refusals.as_of, others);
   }
+  if (!heard.gaps.empty() && heard.as_of > end.tail.end().position) end.cut_short = end.from_disks = true;
   std::optional<Timestamp> unconfirmed;
   if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies.size());
   times.note("seal");
@@ -330,8 +351,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.open = open;
     next.placement.abandoned.clear();
     const uint64_t called_off = std::exchange(next.placement.tries_called_off, 0);
-    std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
-    if (!may_lack_writes(next.state)) next.placement.unheard.clear();
+    list_unheard(next.placement, end, change.loss, released.value);
+    if (!may_lack_writes(next.state) && !has_open_gap(next.state)) next.placement.unheard.clear();
     const size_t vouches = old.value.vouches.size();
     take_up_vouches(next.placement, released.value.position);
     next.placement.opened = make_note(open.epoch, next.state, released.value);

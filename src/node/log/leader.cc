@@ -366,7 +366,9 @@ Task<> Leader::release(GroupState shipped) {
         const auto is_known = [&](const auto& entry) {
           return entry.second.attachments <= shipped.attachments;
         };
-        const auto is_needless = [&](const UnheardCopy&) { return !may_lack_writes(committed_); };
+        const auto is_needless = [&](const UnheardCopy&) {
+          return !may_lack_writes(committed_) && !has_open_gap(committed_);
+        };
         return std::erase_if(placement.closed, is_unwanted) + std::erase_if(placement.announced, is_known) +
                    std::erase_if(placement.unheard, is_needless) >
                0;

@@ -59,12 +59,29 @@ struct LogNote {
   bool operator==(const LogNote&) const = default;
 };
 
+// Where the log ended an epoch of which a copy may have more.
+struct Parting {
+  struct Volume {
+    WriteId last_write;
+    Timestamp written_at;
+    bool is_whole = false;  // Its content was one that its primary once held.
+  };
+  Position position;
+  Timestamp time;
+  std::map<VolumeId, Volume> volumes;
+};
+
 // A copy whose word was missing when its epoch was ended: see unheard_copies.h.
 struct UnheardCopy {
   Holder holder;
   Epoch epoch;
   Position released;  // At that time.
   Position noted;     // Up to here the log is known to be whole.
+  Parting parting;
+  bool is_heard = false;  // It is still listed only because a gap is open: see salvage.h.
+
+  // The log has all of its records up to here.
+  Position shared() const { return std::min(noted, parting.position); }
 };
 
 // See noted_vouches.h.

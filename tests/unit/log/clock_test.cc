@@ -635,6 +635,54 @@ TEST(Log, ACopyThatOutlivesItsLeaderConfirmsTheLastLabels) {
   }
 }
 
+TEST(KnownIssue, PausedMachineMislabelsHistoryIfItsCopiesAreCutOffAndThenLost) {
+  expect_known_issue("is labelled -", [](bool are_cut_off) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      Spells test(cluster);
+      co_await test.begin(5);
+      test.nodes = (co_await cluster.status()).copies;
+      for (const NodeName other : {"n1", "n2", "n3", "n4", "n5"}) {
+        if (!are_cut_off || std::ranges::count(test.nodes, other) > 0) continue;
+        cluster.etcd.cut(other);
+        for (const NodeName& copy : test.nodes) cluster.network.cut(copy, other);
+      }
+      co_await parallel_for(2, 2, [&](size_t part) {
+        sim::Process& process = cluster.machine(test.nodes[part]).process;
+        return part == 0 ? stand_still_with_host(process, 40ms) : stand_still(process, 40ms);
+      });
+      for (int second = 0; second < 5; ++second) {
+        co_await test.write();
+        co_await sleep_for(1s);
+      }
+      cluster.heal();
+      co_await test.restart(0s);
+      co_await test.expect_true_labels(true);
+    });
+  });
+}
+
+TEST(KnownIssue, PausedMachineMislabelsHistoryIfThePauseIsShorterThanTheWrite) {
+  expect_known_issue("is labelled -", [](bool is_short) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          test.cluster.network.set_latency(30ms, 31ms);
+          for (int i = 0; i < 2; ++i) co_await test.write();
+          const NodeName leader = (co_await test.cluster.status()).leader;
+          test.cluster.network.set_latency(100us, 1ms);
+          co_await stand_still_with_host(test.cluster.machine(leader).process, is_short ? 20ms : 110ms);
+          for (const NodeName& node : test.nodes) test.cluster.network.cut(node, leader);
+          co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+            if (part == 0) co_return co_await test.write();
+            co_await sleep_for(250ms);
+            test.cluster.kill(leader);
+          });
+          co_await test.pass();
+          co_await test.expect_true_labels(true);
+        },
+        8);
+  });
+}
+
 TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {
   expect_known_issue("a right time is refused", [](bool is_third_down) {
     with_spells([&](Spells& test) -> Task<> {

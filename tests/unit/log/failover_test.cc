@@ -1,5 +1,6 @@
 // One fault while a host writes: it waits a little, and loses nothing.
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -372,6 +373,23 @@ TEST(Log, ADrainingNodeEndsUpEmpty) {
     EXPECT_EQ((co_await cluster.admin_rpc.call(node + ":1", HealthRequest{}, 1s)).streams_held, 0);
     EXPECT_LT(host.longest_wait, 100ms);
   });
+}
+
+TEST(KnownIssue, ANodeThatDiesWhileEtcdIsDownStopsItsGroupsWrites) {
+  for (const size_t copy : {0, 1}) {
+    expect_known_issue("a write", [&](bool is_etcd_down) {
+      simulate([&](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3);
+        TestHost host(cluster);
+        co_await host.attach();
+        const NodeName victim = (co_await cluster.status()).copies.at(copy);
+        cluster.etcd.faults().down = is_etcd_down;
+        co_await host.write();
+        cluster.kill(victim);
+        co_await with_timeout(1min, "a write", host.write());
+      });
+    });
+  }
 }
 
 }  // namespace

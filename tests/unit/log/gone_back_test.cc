@@ -2,7 +2,7 @@
 // moved forward instead: the other copy's journal and etcd get records that this one has never seen.
 #include "log_cluster.h"
 #include "node/log/peer_messages.h"
-#include "world/known_issue.h"
+#include "node/log/unshipped_gaps.h"
 
 namespace varve {
 namespace {
@@ -783,23 +783,20 @@ TEST(GoneBack, ALapseCannotReachBackWithoutItsLimit) {
   EXPECT_THROW(check_record({}, lapse), Error);
 }
 
-TEST(KnownIssue, ASilentCopyGivesNothingBackIntoAnOpenGap) {
-  expect_known_issue("a saved write is lost", [](bool is_reported) {
-    simulate([&](LogCluster& cluster) -> Task<> {
-      GoneBack test(cluster);
-      co_await test.happen(false, false);
-      cluster.heal();
-      co_await sleep_for(5s);
-      const auto& [id, volume] = *test.shared.volumes.begin();
-      const WritesFrame ahead{test.stream.group, id, volume.session, volume.session_began,
-                              test.unseen.back().write};
-      const NodeName leader = (co_await cluster.status()).leader;
-      if (is_reported)
-        co_await failure_of(exchange_frame(test.host.client.paths(), leader + ":1", ahead, {}, 1s));
-      co_await cluster.start(test.other);
-      co_await sleep_for(20s);
-      co_await test.expect_unseen_in_log(&Record::write);
-    });
+// The leader had told the third node of a gap, which reaches back, and etcd had not noted it.
+TEST(GoneBack, AFailoverBesideASilentCopyHearsOfAGapFromItsNewCopy) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.happen(false, false);
+    const Outage gap{.from = test.shared.time - 500ms};
+    const TellRefusalsRequest news{{{test.stream, {test.unseen.back().position, {gap}}}}};
+    const auto network = cluster.network.attach({Role::kNode, "peer"});
+    RpcClient peer(*network);
+    for (const NodeName node : {"n1", "n2", "n3"}) {
+      if (node != test.reverted && node != test.other) co_await peer.call(Address(node + ":1"), news, 1s);
+    }
+    cluster.heal();
+    EXPECT_NE((co_await cluster.status()).state.outage_at(gap.from + 1ms), nullptr);
   });
 }
 

@@ -1,0 +1,204 @@
+// A silent copy returns to a volume that is in an open gap. No process can go back with its memory here, so
+// the dead leader's journal is given writes that its follower has never seen.
+#include "../splitter/estate.h"
+#include "history/moment.h"
+#include "history/point.h"
+#include "node/journal/journal.h"
+#include "node/log/placement.h"
+#include "protocol/attachment.h"
+
+namespace varve::splitter {
+namespace {
+
+struct Story {
+  Task<> begin() {
+    co_await host.protect();
+    co_await host.scribble(50);
+    if (other) co_await other->protect();
+    co_await estate.ship();
+    co_await host.scribble(10);
+    co_await sleep_for(1s);
+    host.kill();
+    co_await sleep_for(1s);
+    before = host.primary->content();
+    saved.assign(before.view().begin(), before.view().end());
+    log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s);
+    const StreamId stream{log.group.id, (co_await placement()).open.epoch};
+    estate.machines.at(log.leader).node.reset();
+
+    std::vector<Record> unseen;
+    for (GroupState lost = log.state; unseen.size() < 20;) {
+      Record& record = unseen.emplace_back(make_write(unseen.size() * 3000, estate.noise(4 * kKiB)));
+      std::ranges::copy(record.payload.view(), saved.data() + record.offset);
+      record.volume = lost.find_volume("v").value();
+      record.write = lost.volumes.at(record.volume).last_write + 1;
+      record.position = lost.position + 1;
+      record.time = lost.time + 1us;
+      record.hash = record.hash_after(lost.hash);
+      lost.apply(record);
+    }
+    const auto journal = co_await Journal::open(estate.machines.at(log.leader).journal, 64 * kMiB);
+    co_await journal->append(stream, unseen);
+    co_await sleep_for(5s);
+  }
+
+  Task<Placement> placement() const {
+    co_return (co_await load<Placement>(*kv, placement_key(log.group.id))).value;
+  }
+
+  Task<VolumeView> describe() { return client.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 30s); }
+
+  Task<> report_loss() {
+    VolumeView view = co_await describe();
+    view.state.last_write = view.state.last_write + 20;
+    Attachment ahead(client, view);
+    EXPECT_EQ(co_await failure_of(ahead.wait_until_saved(ahead.append(make_zero(0, 512)))),
+              ErrorCode::kInGap);
+  }
+
+  // Over some of the lost writes and beside them, with a new size.
+  Task<> write_in_gap() {
+    const VolumeState last = (co_await describe()).state;
+    const AttachRequest request{
+        .volume = "v", .session = {estate.world.random()}, .replaces = last.session, .lineage = last.lineage};
+    Attachment feed(client, co_await client.call_leader("g", request, 30s));
+    feed.append(make_write(30 * kKiB, estate.noise(300 * kKiB)));
+    feed.append(make_zero(512 * kKiB, 200 * kKiB));
+    co_await feed.wait_until_saved(feed.append(make_resize(estate.world.chance(0.5) ? kMiB : 3 * kMiB)));
+  }
+
+  Task<> expect_latest(Bytes content, bool is_unproven) {
+    const Position news = (co_await estate.state()).last_news;
+    while ((co_await estate.admin.call_leader("g", LogStatusRequest{}, 30s)).released < news)
+      co_await sleep_for(1s);
+    Archive archive({*estate.admin_store, {}}, 8 * kMiB);
+    for (ClusterClient* cluster : {&estate.admin, static_cast<ClusterClient*>(nullptr)}) {
+      Source source(archive, "g", cluster);
+      const Timestamp time = co_await resolve_point(source, Latest{});
+      const auto moment = co_await Moment::open(source, {time});
+      const auto& [id, shape] = *moment->volumes().begin();
+      EXPECT_TRUE(co_await moment->read(id, 0, shape.size) == content) << "a saved write is lost";
+      EXPECT_EQ(caveats_of(source, Latest{}, time).is_unproven, is_unproven);
+    }
+  }
+
+  Task<> expect_salvaged() {
+    co_await expect_latest(Bytes::copy_of(saved), true);
+    EXPECT_TRUE((co_await placement()).unheard.empty());
+    EXPECT_EQ(co_await failure_of(estate.restore(co_await Estate::moment())), ErrorCode::kInGap);
+  }
+
+  Estate& estate;
+  TestHost host{estate};
+  std::optional<TestHost> other;
+  std::unique_ptr<Kv> kv = estate.etcd.attach("admin");
+  std::unique_ptr<Network> network = estate.network.attach({Role::kHost, "host"});
+  RpcClient rpc{*network};
+  ClusterClient client{rpc, Estate::seeds()};
+  LogStatus log;
+  Bytes before;
+  std::vector<uint8_t> saved;
+};
+
+void tell(const std::function<Task<>(Story&, Estate&)>& body, const GroupPolicy& policy = {}) {
+  simulate(
+      [&](Estate& estate) -> Task<> {
+        Story story{estate};
+        co_await body(story, estate);
+      },
+      policy);
+}
+
+TEST(Salvage, ASilentCopysWritesBecomeLatestThoughTheirHostWasLostInsideTheGap) {
+  for (const Duration away : {Duration(0s), Duration(3min)}) {
+    tell(
+        [&](Story& story, Estate& estate) -> Task<> {
+          co_await story.begin();
+          co_await story.report_loss();
+          co_await story.write_in_gap();
+          co_await story.expect_latest(story.before, false);
+          co_await sleep_for(away);
+          co_await estate.start_node(story.log.leader);
+          co_await sleep_for(80s);
+          co_await story.expect_salvaged();
+          co_await story.host.start();
+          co_await story.host.expect_mirrored();
+        },
+        {.keep_all = 30s});
+  }
+}
+
+TEST(Salvage, ASplitterThatStillCopiesIsLeftAloneAndTheWritesAreKept) {
+  tell([](Story& story, Estate& estate) -> Task<> {
+    co_await story.begin();
+    co_await story.report_loss();
+    co_await estate.start_node(story.log.leader);
+    for (int round = 0; round < 4; ++round) {
+      co_await story.write_in_gap();
+      co_await sleep_for(20s);
+      co_await story.expect_latest(story.before, false);
+    }
+    co_await sleep_for(1min);
+    co_await story.expect_salvaged();
+  });
+}
+
+TEST(Salvage, ALeaderThatIsLostHalfwayLeavesNoMixAndItsSuccessorFinishes) {
+  tell([](Story& story, Estate& estate) -> Task<> {
+    co_await story.begin();
+    co_await story.report_loss();
+    co_await story.write_in_gap();
+    co_await sleep_for(1min);
+    const WriteId last = (co_await story.describe()).state.last_write;
+    co_await estate.start_node(story.log.leader);
+    for (const auto& [name, machine] : estate.machines) estate.network.limit_rate(name, 2e6);
+    LogStatus status;
+    while (status.state.volumes.empty() || status.state.volumes.begin()->second.last_write == last)
+      status = co_await estate.admin.call_leader("g", LogStatusRequest{.quick = true}, 5s);
+    estate.machines.at(status.leader).node.reset();
+    co_await story.expect_latest(story.before, false);
+    co_await estate.start_node(status.leader);
+    co_await sleep_for(80s);
+    co_await story.expect_salvaged();
+  });
+}
+
+TEST(Salvage, TheyAlsoComeBackAfterALaterEpochHasLostEveryCopy) {
+  for (const bool is_shipped : {false, true}) {
+    tell([&](Story& story, Estate& estate) -> Task<> {
+      co_await story.begin();
+      if (is_shipped) co_await estate.ship();
+      estate.store.faults().down = true;
+      const ReassignVolumeRequest news{.volume = "v", .host = "host"};
+      co_await estate.admin.call_leader("g", news, 5s);
+      co_await sleep_for(1s);
+      for (auto& [name, machine] : estate.machines) machine.node.reset();
+      estate.store.faults().down = false;
+      for (auto& [name, machine] : estate.machines) {
+        if (name != story.log.leader) machine.journal.wipe();
+        co_await estate.start_node(name);
+      }
+      co_await sleep_for(80s);
+      co_await story.expect_salvaged();
+    });
+  }
+}
+
+TEST(Salvage, BesideAnotherHostsLaterWritesTheyWaitUntilTheirsIsGivenUp) {
+  tell([](Story& story, Estate& estate) -> Task<> {
+    TestHost& other = story.other.emplace(estate, kSize, "other");
+    other.volume_name = "w";
+    co_await story.begin();
+    co_await story.report_loss();
+    co_await story.write_in_gap();
+    co_await other.scribble(10);
+    co_await estate.start_node(story.log.leader);
+    co_await sleep_for(80s);
+    co_await story.expect_latest(story.before, false);
+    co_await estate.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
+    co_await story.expect_salvaged();
+  });
+}
+
+}  // namespace
+}  // namespace varve::splitter
