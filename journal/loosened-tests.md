@@ -362,4 +362,5 @@ Another model read the replacement, `fa301835`, and ran nothing. It is not accep
 | The allowance counts from the label that the product returns, not from the time asked for | New. It overwrites the end of the target's window, and the judge only needs the two windows to overlap. So a time that resolves up to 6 ms and four latencies late (86 ms at most) passes with the writes of that later time. The bound that a restore has nothing sent after it was resolved is lost too | Widen the target's window from the time asked for, up to when it was resolved, and the label's from the label. Then intersect them |
 | Each write still gets at least 3 ms and twice the longest latency, on both sides | As on `main`, so not loosened. But a write of 1 ms may be up to 43 ms off, where 4 ms are promised. So the commit's "and no more" is not true | Use each write's own flight in its place, on both sides |
 
-Both holes were then closed: only a write has a flight, and the allowance counts from the earlier of the label and the time that was asked for, and ends where the restore began. Nobody else has read that last step.
+Both holes were then closed: only a write has a flight, and the allowance counts from the earlier of the label and the time that was asked for, and ends where the restore began. A third model read that step, ran nothing, and accepts it. Both holes are closed, the early end of the window never moves, and a bookmark or `latest` must still fit its own window.
+A write's flight includes any stall, and counts in the whole of a seed with one wrong clock. That is wider than the old 20 ms, but it is what the manual promises. The table's third row stands.

@@ -186,3 +186,14 @@ even with no restart. Letting a seal choose how much had arrived, opening all co
 fewer in an epoch brought that case to 136,000. Each restart still multiplies the states by 13 to 70, and each epoch by about 100. Run once, beyond CI's sizes:
 three epochs with one restart (9.8 million states), and two writes with two restarts (13.3 million). Neither had an
 error. The model found no bug in the real protocol. It does show that each of five rules is needed.
+
+## Right moments that are refused
+
+Two seeds of `3c9451b1` were traced from their logs and the code. In both the judge is right, and the product refuses too much. Neither is mended, and neither has a test.
+
+| Seed | What happens | Cause |
+| --- | --- | --- |
+| 8059 | The ten minutes before a fault are refused for good | With the third node away, a node restarted with its clock 622 s slow, and led for some seconds. A log that is ahead of its clock refuses the times that the clock shows again. If that leader is lost, nothing says how far its clock came, so all are refused |
+| 7649 | A moment that was served as unproven falls into the gap of a bypass that was ordered 4 s after it | The host had crashed before that moment, was bypassed as it started, and restarted again before it reported. The gap begins at its last record |
+
+A standby was once seen to take an unproven moment. That is no fault: it follows `latest`, which may be unproven, and its status and `varve recover` repeat the warning. Its page had said otherwise.
