@@ -1,11 +1,11 @@
 # Recoveries and fills that are run a second time
 
-A model tester found 16 faults in `varve recover`, `varve standby` and `protect --fill` within a quarter of an hour. Once those were mended, a second found seven more at `a7e536c4`, which are [open](../docs/known-issues.md).
+A model tester found 16 faults in `varve recover`, `varve standby` and `protect --fill` within a quarter of an hour. Once those were mended, a second found seven more at `a7e536c4`. The [known issues](../docs/known-issues.md) list any that are open.
 None loses anything from history. Its 67 random rounds of `restore --onto` and `standby --onto` were all exact.
 
-| Kind | Faults | A rule that might close it, which is not built |
+| Kind | Faults | The rule that we proposed |
 | --- | --- | --- |
-| A plan that has run once believes that its disks are in order | It ignores a new `point`, an emptied disk and an added volume | Each run ends by asking the cluster what is served, and compares that with the plan |
+| A plan that has run once believes that its disks are in order | It ignores a new `point`, an emptied disk and an added volume | Each run ends by asking the cluster what is served, and compares that with the plan: [built](recovery-plans.md#when-a-run-has-passed) |
 | `--from` and `--fill` stay on a command line after their work is done | A sparse disk is taken for an emptied one, and a clone's added volume is refused | A claim is an act that the state directory records, and no option of a service |
 | A verdict is inferred from the latest state | A later gap hides a failed check. A refusal says that history has every write, though a bypass is unreported | Keep the verdict itself until an operator clears it |
 

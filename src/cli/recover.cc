@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -5,6 +6,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include "base/io/descriptor.h"
 #include "base/runtime/child.h"
 #include "base/util/defer.h"
 #include "base/util/units.h"
@@ -40,11 +42,13 @@ struct Member {
   std::unique_ptr<Moment> moment;
   std::unique_ptr<nbd::Served> served;  // In a test.
   std::optional<standby::Held> held;
-  std::string
-      from;  // The point for `protect --from`. Empty if only the splitter can tell what the disks hold.
+  std::string from;                  // The point for `protect --from`,
+  std::vector<std::string> claimed;  // of this GROUP or each GROUP/VOLUME. Other disks go on as they are.
+  bool holds_its_point = false;      // By the cluster's word, as its application started.
   std::string result = "not started";
-  std::optional<Duration> started;  // Both count from the command's start.
+  std::optional<Duration> started;  // These count from the command's start.
   std::optional<Duration> healthy;
+  std::optional<Duration> checked;
 };
 
 bool accepts_connections(const fs::path& path) {
@@ -54,6 +58,17 @@ bool accepts_connections(const fs::path& path) {
   const int probe = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   const Defer closing([probe] { ::close(probe); });
   return ::connect(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// It only chooses the splitter's options. That judges the disk, and reports one that cannot be opened.
+bool begins_with_data(const fs::path& path) {
+  try {
+    const Descriptor disk(path, O_RDONLY | O_NONBLOCK);
+    const auto start = static_cast<uint64_t>(std::max<off_t>(::lseek(disk.number(), 0, SEEK_DATA), 0));
+    return !is_all_zero(disk.read(start, std::min(kMiB, disk.size() - start)));
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 class Recovery {
@@ -116,9 +131,16 @@ class Recovery {
       co_await for_each_member(&Recovery::check_ready);  // Of all of them, before the first is released.
       if (!plan_.standby.empty()) co_await for_each_member(&Recovery::release);
       co_await start_splitter();
+    } else {
+      co_await for_each_member(&Recovery::open_named_point);
     }
     serving_ = now() - began_;
     for (Member& member : members_) co_await start(member);
+    if (!options_.test) co_await for_each_member(&Recovery::await_verdict);
+  }
+
+  Task<> open_named_point(Member& member) {
+    if (const std::optional<Point>& point = member.planned->point) co_await open(member, *point);
   }
 
   Task<> open(Member& member, Point point) {
@@ -133,7 +155,8 @@ class Recovery {
                    .volumes = moment.volumes(),
                    .is_unproven = caveats.is_unproven,
                    .warnings = caveats.warnings};
-    if (choose_volumes(moment, names_in(member.planned->disks)).size() < moment.volumes().size())
+    if (plan_.standby.empty() &&
+        choose_volumes(moment, names_in(member.planned->disks)).size() < moment.volumes().size())
       throw Error(ErrorCode::kUsage, "the plan lacks a disk for some volume of {}", member.planned->name);
   }
 
@@ -151,10 +174,13 @@ class Recovery {
   }
 
   VolumePaths disks_of(const Member& member) const {
-    if (plan_.standby.empty()) return member.planned->disks;
-    VolumePaths disks;
-    for (const auto& [id, volume] : inspect(member).volumes)
-      disks[volume.name] = plan_.standby / member.planned->name / standby::image_name(volume.name);
+    const std::string& group = member.planned->name;
+    VolumePaths disks = member.planned->disks;
+    if (plan_.standby.empty()) return disks;
+    for (const auto& [id, volume] : inspect(member).volumes) {
+      if (!disks.emplace(volume.name, plan_.standby / group / standby::image_name(volume.name)).second)
+        throw Error(ErrorCode::kUsage, "the standby has {}/{}: take it out of `disks`", group, volume.name);
+    }
     return disks;
   }
 
@@ -187,6 +213,21 @@ class Recovery {
     server_.emplace(nbd::ServerOptions{.listen = "unix:" + socket_.string()}, exports);
   }
 
+  // With no --from, a splitter takes only the volume's present disk, or one that it finds to hold `latest`.
+  std::vector<std::string> names_to_claim(const Member& member) const {
+    const PlannedGroup& group = *member.planned;
+    std::vector<std::string> names;
+    if (plan_.standby.empty()) {
+      for (const auto& [volume, disk] : group.disks) {
+        if (!begins_with_data(disk)) names.push_back(fmt::format("{}/{}", group.name, volume));
+      }
+    } else if (const standby::Finding found = inspect(member);
+               found.held || found.volumes.empty() || !is_released(member)) {
+      names.push_back(group.name);
+    }
+    return names;
+  }
+
   // A moment becomes a group's present only if the plan names it, or the cluster says that it is `latest`.
   Task<> check_ready(Member& member) {
     const PlannedGroup& group = *member.planned;
@@ -197,10 +238,9 @@ class Recovery {
                   "{}\nA recovery needs a cluster that has adopted the bucket. To rehearse, add --test",
                   error.what());
     }
-    const std::vector<std::string> volumes = names_in(disks_of(member));
-    co_await require_no_splitter(invocation_.cluster(), group.name, volumes);
-    // With no --from, a splitter takes only the volume's present disk, or one that it finds to hold `latest`.
-    if (is_released(member) && !volumes.empty() && !inspect(member).held) co_return;
+    co_await require_all_and_idle(invocation_.cluster(), group.name, names_in(disks_of(member)));
+    member.claimed = names_to_claim(member);
+    if (member.claimed.empty()) co_return co_await open_named_point(member);
     const Instant deadline = now() + std::min(kCatchUpPatience, group.timeout);
     while (true) {
       const std::string lag = co_await choose_moment(member);
@@ -256,8 +296,8 @@ class Recovery {
   }
 
   Task<> release(Member& member) {
-    if (!member.held) co_return;
-    const Position checked = member.held->position;
+    if (member.claimed.empty()) co_return;
+    const Position checked = member.held.value().position;
     standby::LocalFolder folder(plan_.standby / member.planned->name);
     member.held = co_await folder.release();
     if (!member.held || member.held->position != checked)
@@ -268,14 +308,14 @@ class Recovery {
   Task<> start_splitter() {
     std::vector<std::string> options;
     std::vector<std::string> volumes;
-    if (plan_.standby.empty()) options.emplace_back("--fill");
     for (const Member& member : members_) {
       const std::string& group = member.planned->name;
-      if (!member.from.empty())
-        options.insert(options.end(), {"--from", fmt::format("{}@{}", group, member.from)});
+      for (const std::string& name : member.claimed)
+        options.insert(options.end(), {"--from", fmt::format("{}@{}", name, member.from)});
       for (const auto& [volume, disk] : disks_of(member))
         volumes.push_back(fmt::format("{}/{}={}", group, volume, disk.string()));
     }
+    if (plan_.standby.empty() && !options.empty()) options.emplace_back("--fill");
     std::vector<std::string> words{"/bin/sh", "-ec", plan_.protect, "sh"};
     for (const auto& more : {options, volumes}) words.insert(words.end(), more.begin(), more.end());
     const std::string log = report_ / "protect.log";
@@ -319,13 +359,47 @@ class Recovery {
                 how.output);
   }
 
+  // From here on `held` is what the cluster says is served.
+  Task<> learn_what_is_served(Member& member) const {
+    const PlannedGroup& group = *member.planned;
+    const std::optional<standby::Held> wanted = std::exchange(member.held, std::nullopt);
+    const std::vector<VolumeView> served = co_await wait_until_served(
+        invocation_.cluster(), group.name, names_in(disks_of(member)), group.timeout);
+    member.holds_its_point = wanted && holds(served, *wanted);
+    member.held = member.holds_its_point ? wanted : present_of(served);
+    if (!group.point || member.holds_its_point) co_return;
+    throw Error(
+        ErrorCode::kFailed,
+        "the disks of {0} do not hold the plan's point, and are served as they are. To go back to it, "
+        "run `varve rollback {0}@position:{1}`. To keep what they hold, take its `point` out of the "
+        "plan. Then give --resume {0}",
+        group.name, wanted.value().position.value);
+  }
+
+  // One group's failure does not end the wait for the others.
+  Task<> await_verdict(Member& member) {
+    const auto check = [&]() -> Task<> {
+      try {
+        co_await wait_until_checked(invocation_.cluster(), member.planned->name, names_in(disks_of(member)),
+                                    member.claimed.empty() || !member.holds_its_point,
+                                    member.planned->timeout);
+      } catch (const Error& error) {
+        if (error.code() == ErrorCode::kInGap) {
+          member.result = "failed";
+          member.held.reset();
+        }
+        throw;
+      }
+      member.checked = now() - began_;
+    };
+    co_await note_failure(check());
+  }
+
   Task<> start(Member& member) const {
     const PlannedGroup& group = *member.planned;
     spdlog::info("starting {}", group.name);
     member.result = "failed";
-    if (!options_.test)
-      co_await wait_until_served(invocation_.cluster(), group.name, names_in(disks_of(member)),
-                                 group.timeout);
+    if (!options_.test) co_await learn_what_is_served(member);
     const Instant deadline = now() + group.timeout;
     member.started = now() - began_;
     co_await require_pass(member, "start", group.start, deadline);
@@ -348,13 +422,15 @@ class Recovery {
     const auto seconds = [](std::optional<Duration> time) { return time ? Json(to_seconds(*time)) : Json(); };
     const auto rough = [](std::optional<Duration> time) { return time ? format_rough_duration(*time) : ""; };
     Json groups = Json::array();
-    Table table{{"GROUP", "RESULT", "MOMENT", "ITS AGE", "STARTED AFTER", "UP AFTER"}};
+    Table table{{"GROUP", "RESULT", "MOMENT", "ITS AGE", "STARTED AFTER", "UP AFTER", "CHECKED AFTER"}};
     std::string warnings;
-    for (const auto& [planned, source, moment, served, held, from, result, started, healthy] : members_) {
+    for (const auto& [planned, source, moment, served, held, from, claimed, holds_its_point, result, started,
+                      healthy, checked] : members_) {
       Json entry{{"group", planned->name},
                  {"result", result},
                  {"started_seconds", seconds(started)},
-                 {"up_seconds", seconds(healthy)}};
+                 {"up_seconds", seconds(healthy)},
+                 {"checked_seconds", seconds(checked)}};
       std::optional<Duration> age;
       if (held) {
         age = std::max<Duration>(0s, began_at_ - held->time);
@@ -367,7 +443,7 @@ class Recovery {
       }
       groups.push_back(std::move(entry));
       table.push_back({planned->name, result, held ? format_time(held->time) : "", rough(age), rough(started),
-                       rough(healthy)});
+                       rough(healthy), rough(checked)});
     }
     Json report{{"test", options_.test},
                 {"passed", !failure_},

@@ -51,7 +51,7 @@ class PlanReader : TomlReader {
       }
     }
     look_at(table);
-    if (plan_.standby.empty() ? group.disks.empty() : table.contains("disks")) {
+    if (group.disks.empty() && (plan_.standby.empty() || table.contains("disks"))) {
       throw Error(ErrorCode::kUsage,
                   "either the plan has standby = \"DIR\", or each group has disks = {{VOLUME = \"PATH\"}}");
     }

@@ -8,7 +8,7 @@ namespace varve::cli {
 struct PlannedGroup {
   std::string name;
   std::optional<Point> point;
-  VolumePaths disks;  // To be filled. Empty if the plan has a standby.
+  VolumePaths disks;  // To be filled, or beside a standby those that it lacks.
   std::string start;  // These three are for a shell, and may be empty.
   std::string health;
   std::string stop;

@@ -1,6 +1,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
+#include "cli/recovery_checks.h"
 #include "history/lasting.h"
 #include "node/admin/report.h"
 
@@ -79,25 +80,15 @@ Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& 
   }
 }
 
-// Each start with `--from` opens a gap, so a difference in the newest one was found on a present disk.
-void require_no_difference(const std::string& group, const GroupState& state) {
-  for (const auto& [id, volume] : state.volumes) {
-    if (volume.divergences.empty() || state.gaps.empty()) continue;
-    const Divergence& last = volume.divergences.back();
-    if (last.found >= state.gaps.back().from)
-      throw Error(ErrorCode::kInGap, "an application has run on a disk that was not as claimed: {}",
-                  last.describe(group, volume.name));
-  }
-}
-
 Task<> wait_until_whole(ClusterClient& cluster, const std::string& group, Instant deadline) {
   for (;; co_await sleep_for(100ms)) {
     const LogStatus status =
         co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+    for (const auto& [id, volume] : status.state.volumes) require_not_found_wrong(group, volume);
     const auto busy = std::ranges::find_if(status.state.volumes, [](const auto& entry) {
       return entry.second.is_filling || entry.second.unchecked_since;
     });
-    if (busy == status.state.volumes.end()) co_return require_no_difference(group, status.state);
+    if (busy == status.state.volumes.end()) co_return;
     if (now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "timed out: {} on {} is still being {}", busy->second.name,
                   busy->second.host, busy->second.is_filling ? "filled" : "checked");

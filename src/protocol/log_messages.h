@@ -78,6 +78,7 @@ struct VolumeView {
   Timestamp time;
   Timestamp retired_at;       // When a volume of this name was last retired, if ever.
   uint32_t bypass_needs = 0;  // As in WriteReply.
+  uint64_t volumes_in_group = 0;
 };
 
 // Throws kDenied if the volume belongs to another host.

@@ -76,6 +76,15 @@ def lose_the_site(lab, make_lab):
     return make_lab(kit=lab.kit)
 
 
+def end_splitter(folder, how=signal.SIGTERM):
+    with suppress(FileNotFoundError):
+        splitter = os.pidfd_open(int((folder / "splitter.pid").read_text()))
+        signal.pidfd_send_signal(splitter, how)
+        select.select([splitter], [], [])
+        os.close(splitter)
+        (folder / "splitter.pid").unlink()
+
+
 def assert_protected(lab):
     for group in ("db", "app"):
         lab.wait(group, "protected")
@@ -175,12 +184,107 @@ def test_a_plan_is_run_again_after_its_splitter_has_died(lab, folder, fills):
     io = ("qemu-io", "-f", "raw", f"nbd+unix:///db/v?socket={lab.sockets}/recovered", "-c")
     run(*io, "write -P 3 8k 4k")
     lab.wait("db", "shipped")
-    splitter = os.pidfd_open(int((folder / "splitter.pid").read_text()))
-    signal.pidfd_send_signal(splitter, signal.SIGKILL)
-    select.select([splitter], [], [])
-    os.close(splitter)
-    assert results(recover(lab, plan)) == ["up", "up"]
+    end_splitter(folder, signal.SIGKILL)
+    report = recover(lab, plan)
+    assert results(report) == ["up", "up"]
     run(*io, "read -P 3 8k 4k")
+    assert (lab.restore(f"db@position:{report['groups'][0]['position']}") / "v.img").read_bytes()[8192] == 3
+
+
+def set_in_db(plan, line):
+    plan.write_text(plan.read_text().replace('name = "db"', f'name = "db"\n{line}'))
+
+
+@pytest.mark.parametrize("fills", [False, True])
+def test_a_named_point_is_served_or_the_run_fails(lab, folder, fills):
+    lab.bookmark("db", "b")
+    lab.host.stop()
+    lab.wait("db", "shipped")
+    lab.varve(*standby(lab, folder, "--once"))
+    recover(lab, plan := write_plan(lab, folder, fills))
+    end_splitter(folder)
+    set_in_db(plan, 'point = "b"')
+    for arguments in ((), ("--resume", "db")):
+        error = recover(lab, plan, *arguments, expect=1)["error"]
+    assert (folder / "order").read_text() == "start db\nstart app\n"
+    lab.varve(*error.split("`")[1].split()[1:])
+    served = recover(lab, plan, "--resume", "db")["groups"][0]["position"]
+    assert (lab.restore(f"db@position:{served}") / "v.img").read_bytes() == b"\1" * MiB
+
+
+def test_a_disk_that_has_changed_fails_until_it_is_accepted(lab, folder):
+    lab.host.stop()
+    lab.varve(*standby(lab, folder, "--once"))
+    recover(lab, plan := write_plan(lab, folder))
+    end_splitter(folder)
+    (folder / "standby/db/v.img").write_bytes(bytes(MiB - 1) + b"x")
+    for _ in range(2):
+        end_splitter(folder)
+        assert "varve rollback db@latest" in recover(lab, plan, expect=4)["error"]
+        lab.wait("db", "protected")
+    assert (folder / "order").read_text() == "start db\nstart app\n"
+
+    gaps = len(lab.group("db")["gaps"])
+    lab.pause(*lab.names("node"))
+    lab.varve("bypass", "--state", folder / "state", "--yes")
+    run("qemu-io", "-f", "raw", f"nbd+unix:///db/v?socket={lab.sockets}/recovered", "-c", "write -P 1 4k 4k")
+    lab.resume(*lab.names("node"))
+    wait_until(lambda: len(lab.group("db")["gaps"]) > gaps, "a later gap")
+    lab.wait("db", "protected")
+    lab.varve("wait", "db", "--checked", expect=4)
+    lab.varve("rollback", "db@latest")
+    lab.wait("db", "checked")
+    assert recover(lab, plan, "--resume", "db")["passed"]
+
+
+def test_a_recovery_fails_for_rot_that_is_found_behind_the_application(lab, folder):
+    lab.varve("volume", "resize", "db/v", "96MiB")
+    lab.host.stop()
+    lab.wait("db", "shipped")
+    lab.varve(*standby(lab, folder, "--once"))
+    before = (disk := folder / "standby/db/v.img").stat()
+    with open(disk, "r+b") as file:
+        os.pwrite(file.fileno(), b"rot", 80 * MiB)
+    os.utime(disk, ns=(before.st_atime_ns, before.st_mtime_ns))
+    report = recover(lab, write_plan(lab, folder), expect=4)
+    assert results(report)[0] == "failed" and "position" not in report["groups"][0]
+
+
+def test_a_plan_must_have_a_volume_that_was_added_since(lab, folder):
+    lab.host.stop()
+    lab.varve(*standby(lab, folder, "--once"))
+    recover(lab, plan := write_plan(lab, folder))
+    lab.protect("db/w").stop()
+    assert "lacks a disk" in recover(lab, plan, "--resume", "db", expect=2)["error"]
+    end_splitter(folder)
+    assert "lacks a disk" in recover(lab, plan, expect=2)["error"]
+    set_in_db(plan, f'disks = {{w = "{lab.primary("db/w")}"}}')
+    assert recover(lab, plan)["passed"]
+
+
+def test_the_runbook_fails_over_and_back(lab, make_lab, folder):
+    plan = write_plan(lab, folder)
+    lab.varve(*standby(lab, folder, "--once"))
+    second = lose_the_site(lab, make_lab)
+    second.varve("adopt", "--yes")
+    recover(second, plan)
+
+    (home := folder / "home").mkdir()
+    old_disks = [f"--onto={volume}={lab.primary(volume)}" for volume in ("db/v", "app/v")]
+    lab.varve(*standby(lab, home, "--once", *old_disks))
+    end_splitter(folder)
+    for group in ("db", "app"):
+        second.wait(group, "shipped")
+    second.kill(*second.names("node"), *second.names("etcd"))
+    lab.varve(*standby(lab, home, "--once"))
+    assert lab.primary("db/v").read_bytes()[4095:4097] == b"\2\1"
+    third = make_lab(kit=lab.kit)
+    third.varve("adopt", "--yes", "--fence")
+    (home / "plan.toml").write_text(plan.read_text().replace(f"{folder}/state", f"{home}/state"))
+    recover(third, home / "plan.toml")
+    assert_protected(third)
+    lab.varve(*standby(lab, folder, "--take-back", "--once"))
+    assert states(lab, folder) == {"following"}
 
 
 def test_no_application_starts_without_all_of_its_volumes(lab, folder):

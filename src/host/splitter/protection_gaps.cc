@@ -51,6 +51,10 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   details.is_unchecked = origin.is_checking();
   details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
   details.unfilled_disk = origin.is_filling() ? origin.disk_id() : 0;
+  if (const Origin& point = note_.origin.point; note_.origin.is_new && !note_.origin.has_own_writes &&
+                                                point.group == replica_.name.group &&
+                                                point.volume == volume())
+    details.origin = point.position;
   has_found_difference_ = has_found_difference_ || details.fails_check;
   details.differs = has_found_difference_;
   const bool was_compared = !is_serving() && (opener_.lineage().holds_a_point() || note_.origin.is_new) &&

@@ -16,8 +16,8 @@ bool may_give(const Identity& caller, OrderKind kind, const VolumeState& volume)
     case Role::kOperator:
       return kind != OrderKind::kResize && kind != OrderKind::kVouch;
     case Role::kHost:
-      return volume.host == caller.name &&
-             (kind == OrderKind::kReport || kind == OrderKind::kVerify || kind == OrderKind::kRepair);
+      return volume.host == caller.name && (kind == OrderKind::kReport || kind == OrderKind::kVerify ||
+                                            kind == OrderKind::kRepair || kind == OrderKind::kSettle);
     default:
       return kind == OrderKind::kReport;
   }

@@ -23,6 +23,7 @@ VolumeView VolumeRoster::view(const GroupState& state, const Identity& caller,
   check_name("volume", name);
   VolumeView result{.group = leader_->group(), .position = state.position, .time = state.time};
   result.bypass_needs = bypass_needs(state);
+  result.volumes_in_group = state.volumes.size();
   if (const auto retired = state.retired.find(name); retired != state.retired.end())
     result.retired_at = retired->second;
   if (const auto id = state.find_volume(name)) {

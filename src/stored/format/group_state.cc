@@ -159,8 +159,11 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       leave_unproven(state, std::exchange(from, spared), spared + 1ns);
     }
     open_outage(state.gaps, from);
-    if (details.differs || volume.awaits_repair)
+    if (details.origin != Position{}) volume.disk.origin = details.origin;
+    if (details.differs || volume.awaits_repair) {
       add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
+      if (!volume.disk.wrong) volume.disk.wrong = volume.divergences.back();
+    }
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
   }
@@ -208,6 +211,7 @@ void attach(GroupState& state, const Record& record) {
     suspect_silence(state, volume);
     abandon_check(state, volume);
     volume.is_filling = false;
+    volume.disk = {};
   }
   volume.attached = true;
   volume.is_replaced = false;
@@ -292,6 +296,12 @@ void begin_rollback(GroupState& state, const Record& record) {
   state.last_rollback = order.token;
   open_outage(state.first_copies, record.time - 1ns);
   note_copying(state, record.time);
+}
+
+void end_part(VolumeState& volume) {
+  RollbackPart& part = volume.rollback.value();
+  part.is_done = true;
+  volume.disk = {.origin = part.target};
 }
 
 // Nobody knows when a difference arose, so all is suspect since history was last found equal. That includes
@@ -386,6 +396,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   note_step(state, volume, record);
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
   if (record.changes_content()) volume.written_at = record.time;
+  if (volume.idle_records == 0 && record.kind != RecordKind::kResize) volume.disk.is_written = true;
   if (record.changes_content()) volume.unacknowledged.see(record, volume.size);
   switch (record.kind) {
     case RecordKind::kWrite:
@@ -473,7 +484,7 @@ void GroupState::apply(const Record& record) {
       begin_rollback(*this, record);
       break;
     case RecordKind::kRolledBack:
-      volumes.at(record.volume).rollback.value().is_done = true;
+      end_part(volumes.at(record.volume));
       close_finished_outages();
       break;
     case RecordKind::kCompared:

@@ -9,6 +9,7 @@
 
 #include "stored/format/divergence.h"
 #include "stored/format/encryption_watch.h"
+#include "stored/format/present_disk.h"
 #include "stored/format/record.h"
 #include "stored/format/unacknowledged.h"
 
@@ -102,6 +103,7 @@ struct VolumeState {
   std::optional<Timestamp> unchecked_since;  // Its disk is not yet shown to have held its origin then.
   uint64_t unfilled_disk = 0;                // As in the last Lapse that had one, until that disk is whole.
   bool is_filling = false;                   // That disk is the present one.
+  PresentDisk disk;
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }

@@ -209,6 +209,7 @@ struct Lapse {
   bool is_unchecked = false;   // Moments from here on are unproven until the check ends.
   bool fails_check = false;    // It begins where that check did.
   uint64_t unfilled_disk = 0;  // As Checked's `whole_disk`, of one that is being filled.
+  Position origin;             // In its first lapse: the point of this volume that it is to hold.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.
