@@ -14,7 +14,7 @@ foreach(program varve varve-lab)
 endforeach()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME varve)
-foreach(unit varve-attach@ varve-etcd varve-node varve-protect varve-standby varve-upkeep)
+foreach(unit varve-attach@ varve-etcd varve-mirror varve-node varve-protect varve-standby varve-upkeep)
   # The prefix is known only when installing.
   set(file ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service)
   install(CODE "set(bindir \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}\")
@@ -25,6 +25,7 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME varve.conf
 install(FILES udev.rules DESTINATION lib/udev/rules.d RENAME 59-varve.rules)
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/varve)
 install(FILES standby/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/varve RENAME standby-alerts.yml)
+install(FILES mirror/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/varve RENAME mirror-alerts.yml)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY ../docs TYPE DOC)
 

@@ -49,6 +49,9 @@ std::string question_for(const AdoptReport& report) {
         "volumes again.",
         describe(report));
   }
+  if (report.found == Found::kMirror)
+    return fmt::format("The bucket is this cluster's mirror, and will be its own from now on:\n{}",
+                       describe(report));
   if (report.found == Found::kUnlabelled)
     return "The bucket has this cluster's history, and will be labelled again.";
   return fmt::format(
@@ -65,6 +68,11 @@ std::string outcome_of(const AdoptReport& report) {
   }
   if (report.found == Found::kUnlabelled)
     return "The bucket is labelled again. Run `varve check` to find and heal whatever else it has lost.";
+  if (report.found == Found::kMirror) {
+    return "The cluster has moved to its mirror, whose kit is now the recovery kit. Run `varve check`, and "
+           "start a\n"
+           "new mirror in an empty bucket.";
+  }
   std::string text =
       "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"
       "held back. These restore the newest points:";

@@ -8,6 +8,7 @@
 #include "node/admin/report_json.h"
 #include "node/collect/jobs.h"
 #include "node/collect/store_check.h"
+#include "node/mirror/heal.h"
 
 namespace varve::cli {
 namespace {
@@ -18,17 +19,23 @@ struct Options {
   // stored: 34 s against 12 for 405 groups. Use it after trouble with the store. See journal/healing.md.
   bool read_data = false;
   std::string kit;
+  std::string heal_from;
 };
 
-Task<CheckReport> check_kit(Bucket bucket, const Options& options) {
+Task<mirror::Healed> check_bucket(Invocation& invocation, Bucket bucket, const Options& options) {
   const auto show = show_steps();
   std::string doing = "reading catalogues";
   Scope progress;
   progress.spawn([&]() -> Task<> {
     for (;; co_await sleep_for(1s)) show(doing);
   });
+  if (!options.heal_from.empty()) {
+    // VARVE_STORE_* and --set are about the bucket that is checked.
+    const Bucket other = invocation.open_store(load_config_file(options.heal_from).store);
+    co_return co_await mirror::heal_from(other, bucket, options.group, options.read_data, kGiB, doing);
+  }
   PatientStore store(bucket.store);
-  co_return co_await check_store({store, bucket.key}, options.group, options.read_data, kGiB, doing);
+  co_return {{}, co_await check_store({store, bucket.key}, options.group, options.read_data, kGiB, doing)};
 }
 
 Json to_json(const Damage& damage) {
@@ -56,15 +63,24 @@ std::string describe(const Damage& damage) {
 
 Task<> run(Invocation& invocation, const Options& options) {
   if (!options.group.empty()) check_name("group", options.group);
-  CheckReport report;
-  if (options.kit.empty()) {
+  mirror::Healed healed;
+  CheckReport& report = healed.report;
+  if (!options.kit.empty()) {
+    healed = co_await check_bucket(invocation, invocation.open_kit(options.kit), options);
+  } else {
+    // First, since the cluster gives up what it cannot find.
+    if (!options.heal_from.empty()) {
+      if (invocation.config().store.s3.url.empty())
+        throw Error(ErrorCode::kUsage,
+                    "--heal-from needs the store's keys: give --config cluster.toml, or --from-store KIT");
+      healed = co_await check_bucket(invocation, invocation.open_store(invocation.config().store), options);
+    }
     const CheckRequest request{.group = options.group, .read_data = options.read_data};
     report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
-  } else {
-    report = co_await check_kit(invocation.open_kit(options.kit), options);
   }
   Json damage = Json::array();
   std::string text;
+  for (const std::string& key : healed.keys) text += fmt::format("Healed: {}\n", key);
   for (const Damage& each : report.damage) {
     damage.push_back(to_json(each));
     text += describe(each);
@@ -79,6 +95,7 @@ Task<> run(Invocation& invocation, const Options& options) {
                     {"packs", report.packs},
                     {"timeline_objects", report.timeline_objects},
                     {"read_bytes", report.read_bytes},
+                    {"healed", healed.keys},
                     {"damage", damage}},
                    text);
   if (!report.damage.empty())
@@ -91,7 +108,12 @@ const Registration kCheck([](CLI::App& varve) {
   command.add_option("GROUP", options.group, "Only this group");
   command.add_flag("--read-data", options.read_data, "Also download and verify every byte");
   add_kit_option(command, options.kit)
-      ->description("Use this recovery kit and no cluster; nothing is healed");
+      ->description("Use this recovery kit and no cluster; only --heal-from heals");
+  command
+      .add_option("--heal-from", options.heal_from,
+                  "First put back what is lost, from the mirror that has this kit")
+      ->type_name("KIT")
+      ->check(CLI::ExistingFile);
   add_examples(command, {"varve check", "varve check orders --read-data"});
 });
 

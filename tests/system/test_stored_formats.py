@@ -25,6 +25,8 @@ NEED_NOT_OPEN = {
     "etcd/members",  # It would send the nodes to the captured lab's etcd. scripts/layouts guards it.
     "roll-call/question",  # These two last for seconds.
     "roll-call/answer",
+    "mirror/notes/SEQUENCE",  # These two lie in a second bucket, and no point needs them.
+    "mirror/moved",
     "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these two reads them.
     "upgrade/VERSION/groups/NAME",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.

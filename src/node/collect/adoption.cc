@@ -8,6 +8,7 @@
 #include "node/collect/hollow.h"
 #include "node/collect/inheritance.h"
 #include "node/collect/mark.h"
+#include "node/collect/move_to_mirror.h"
 #include "node/collect/roll_call.h"
 #include "node/collect/roots.h"
 #include "node/collect/start_over.h"
@@ -161,6 +162,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   auto owner = co_await load_owner(kv);
   const std::optional<Timestamp> as_of = time_to_adopt(parts, request, owner.value);
   if (!as_of) {
+    if (auto report = co_await move_to_mirror(parts, request)) co_return *std::move(report);
     if (auto report = co_await start_over(parts, request, doing)) co_return *std::move(report);
   }
   if (as_of) co_await require_versions(parts.options.versions);

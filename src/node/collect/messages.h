@@ -92,6 +92,7 @@ struct AdoptReport {
     kHistory,     // Another cluster's, unless `was_ours`.
     kUnlabelled,  // This cluster's history, without its label.
     kEmpty,       // None of this cluster's history. The groups' newest points are those that are lost.
+    kMirror,      // A mirror of this cluster's history.
   };
   bool was_ours = false;  // So nothing was done.
   std::vector<AdoptedGroup> groups;

@@ -5,9 +5,6 @@
 namespace varve {
 namespace {
 
-constexpr const char* kQuestionKey = "roll-call/question";
-constexpr const char* kAnswerKey = "roll-call/answer";
-
 // However large the cluster, about this many of its nodes look in each period.
 constexpr Duration kLookEvery = 2s;
 constexpr size_t kLookers = 3;

@@ -9,6 +9,9 @@
 
 namespace varve {
 
+constexpr const char* kQuestionKey = "roll-call/question";
+constexpr const char* kAnswerKey = "roll-call/answer";
+
 // Whether another cluster, of that era or a later one, answers. Takes some seconds if none does.
 Task<bool> is_owner_alive(ObjectStore& store, uint64_t own_cluster, uint32_t era);
 

@@ -1,0 +1,12 @@
+// `varve adopt` on a cluster whose nodes now name its own mirror. See docs/mirror.md.
+#pragma once
+
+#include "node/collect/collector.h"
+
+namespace varve {
+
+// Nothing, unless the bucket is a mirror and the cluster has had another. A mirror has no stamps, so until
+// this the cluster takes it for an emptied bucket, and ships nothing. If it is cut short, call it again.
+Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, const AdoptRequest& request);
+
+}  // namespace varve

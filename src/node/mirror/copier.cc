@@ -1,0 +1,220 @@
+#include "node/mirror/copier.h"
+
+#include "base/util/defer.h"
+#include "node/collect/hollow.h"
+#include "node/collect/mark.h"
+#include "node/collect/taint.h"
+#include "node/collect/trace.h"
+#include "stored/pack/pack_reader.h"
+#include "stored/timeline/objects.h"
+
+namespace varve::mirror {
+namespace {
+
+constexpr size_t kObjectsAtOnce = 32;
+constexpr size_t kReadMemory = 64 * kMiB;
+constexpr size_t kPiecesInRead = 100'000;
+
+// Leaves out the spans and layers that `after` had, since closed spans only lose moments.
+Task<> walk_since(Bucket bucket, const Timeline& timeline, const std::optional<Timeline>& after,
+                  TimelineVisitor visitor) {
+  if (!after || after->fallbacks != timeline.fallbacks)
+    co_return co_await walk_timeline(bucket, timeline, std::move(visitor));
+  std::vector<Span> spans;
+  if (timeline.open.base.mark != after->open.base.mark)
+    spans = co_await load_closed_spans(bucket, timeline, after->open.base.mark.position);
+  std::erase_if(spans, [&](const Span& span) { return span.end.position <= after->open.base.mark.position; });
+  spans.push_back(timeline.open);
+  for (Span& span : spans) {
+    std::erase_if(span.base.layers, [&](const LayerRef& layer) {
+      return std::ranges::count(after->open.base.layers, layer) > 0;
+    });
+    std::erase_if(span.segments, [&](const SegmentRef& segment) {
+      return std::ranges::count(after->open.segments, segment.id, &SegmentRef::id) > 0;
+    });
+  }
+  visitor.object = [](ObjectId) {};
+  co_await walk_spans(bucket, std::move(spans), co_await load_retention(bucket, timeline), std::move(visitor),
+                      after->open.last().position);
+}
+
+}  // namespace
+
+std::optional<StoredPack> parse_stored_pack(std::string_view key) {
+  const auto id = parse_pack_key(key.substr(0, key.find('.')));
+  for (uint32_t version = 0; id && version <= kMaxPackVersion; ++version) {
+    if (key == pack_key(*id, version)) return StoredPack{*id, version};
+  }
+  return std::nullopt;
+}
+
+// Upwards, since a version is deleted only once a higher one is there.
+Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only) {
+  const auto turn = co_await route.downloads.acquire();
+  std::optional<PackError> damage;
+  for (uint32_t version = only.value_or(0); version <= only.value_or(kMaxPackVersion); ++version) {
+    const auto object = co_await route.from.store.get(pack_key(pack, version), Urgency::kData);
+    if (!object) continue;
+    try {
+      co_await verify_pack(route.from.key, pack, *object);
+    } catch (const PackError& error) {
+      damage = error;
+      continue;
+    }
+    if (version > 0) co_await route.to.store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
+    co_await route.to.store.put(pack_key(pack, version), {*object}, Urgency::kData);
+    route.copied_bytes += object->size();
+    co_return version;
+  }
+  throw damage.value_or(PackError(pack, "it is missing from the store"));
+}
+
+Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after, std::set<PackId> doubted) {
+  if (doubted.empty()) co_return;
+  PackReader reader(bucket.store, bucket.key, kReadMemory, Urgency::kData);
+  FrameSource frames(bucket, kReadMemory, Urgency::kData);
+  Taint taint(frames, std::move(doubted), {}, Taint::Unreadable::kMayTouch);
+  std::map<PackId, std::set<Piece>> gathered;
+  size_t count = 0;
+  const auto read = [&]() -> Task<> {
+    std::vector<Piece> touched;
+    auto next = gathered.begin();
+    co_await parallel_for(gathered.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
+      for (const Piece& piece : next++->second) {
+        if (co_await taint.touches({piece.pack, piece.offset, piece.length})) touched.push_back(piece);
+      }
+    });
+    gathered.clear();
+    count = 0;
+    co_await offload(Pool::kCompute, [&] { std::ranges::sort(touched); });
+    co_await reader.stream(touched, [](size_t, Bytes) -> Task<> { co_return; });
+  };
+  const auto gather = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+    for (const Piece& piece : pieces) {
+      if (piece.pack != kLostPack && gathered[piece.pack].insert(piece).second) ++count;
+    }
+    if (count >= kPiecesInRead) co_await read();
+  };
+  co_await walk_since(bucket, timeline, after, {.pieces = gather});
+  co_await read();
+}
+
+// Only a walk knows where the blocks of an object lie, so it is the walk that verifies them.
+Task<> Copier::copy_timeline(Timeline timeline, std::optional<Timeline> after, bool despite_losses) {
+  // The walk cannot go on without these.
+  ObjectSet values;
+  if (timeline.points) values.add(*timeline.points);
+  for (const PageRef& page : timeline.pages) {
+    if (after && std::ranges::count(after->pages, page.id, &PageRef::id) == 0) values.add(page.id);
+  }
+  co_await for_each_object(values, kObjectsAtOnce, [&](ObjectId id) { return provide_value(id); });
+
+  const auto mark = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+    co_await offload(Pool::kCompute, [&] { marks_.add(pieces); });
+  };
+  for (std::set<ObjectId> tried;;) {
+    std::map<ObjectId, std::string> lost;
+    const auto note = [&](const Loss& loss) { lost.emplace(loss.object, loss.what); };
+    co_await walk_since({*this, route_.to.key}, timeline, after,
+                        {.pieces = mark, .reads_all = true, .lost = note});
+    for (const auto& [id, content] : std::exchange(on_trial_, {})) {
+      if (!lost.contains(id)) co_await store(id, content);
+    }
+    if (lost.empty()) co_return;
+    for (const auto& [id, what] : lost) {
+      if (!tried.insert(id).second) continue;
+      if (auto content = co_await route_.from.store.get(timeline_key(id), Urgency::kData))
+        on_trial_[id] = *std::move(content);
+    }
+    if (on_trial_.empty() && despite_losses) co_return;
+    if (on_trial_.empty()) throw Error(ErrorCode::kDamaged, "{}", lost.begin()->second);
+  }
+}
+
+Task<> Copier::copy_packs() {
+  const Bucket bucket{*this, route_.to.key};
+  FrameSource frames(bucket, kReadMemory, Urgency::kData);
+  const Trace trace = co_await trace_bases(bucket, frames, marks_, {});
+  for (const PackId pack : trace.too_short) partial_.insert(pack);
+}
+
+Task<std::optional<Bytes>> Copier::read(ReadObjectRequest request) {
+  if (const auto pack = parse_stored_pack(request.key)) {
+    if (co_await provide(pack->id, true) != pack->version) co_return std::nullopt;
+  } else {
+    const std::string name = request.key.substr(request.key.find('/') + 1);
+    const ObjectId id = parse_pack_key(std::string(kPackPrefix) + name).value();
+    if (const auto trial = on_trial_.find(id); trial != on_trial_.end()) {
+      if (request.part == ReadObjectRequest::Part::kWhole) co_return trial->second;
+      if (request.offset + request.length > trial->second.size()) co_return std::nullopt;
+      co_return trial->second.slice(request.offset, request.length);
+    }
+    co_await provide(id, false);
+  }
+  co_return co_await read_object(route_.to.store, std::move(request));
+}
+
+// Groups share packs, so only one copier at a time sees to each.
+Task<std::optional<uint32_t>> Copier::provide(PackId id, bool is_pack) {
+  while (!versions_.contains(id) && route_.busy.contains(id)) co_await route_.freed.wait();
+  if (versions_.contains(id)) co_return versions_.at(id);
+  route_.busy.insert(id);
+  const Defer release([&] {
+    route_.busy.erase(id);
+    route_.freed.notify();
+  });
+  route_.wanted.add(id);
+  co_await route_.deleting.acquire();
+  const auto version = co_await (is_pack ? provide_pack(id) : provide_object(id));
+  co_return versions_[id] = version;
+}
+
+Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
+  std::optional<uint32_t> version;
+  if (pack == kLostPack) co_return version;
+  ObjectStore& target = route_.to.store;
+  try {
+    if (co_await target.get_tail(pack_key(pack), 1, Urgency::kMetadata) ||
+        co_await target.get(hollow_note_key(pack), Urgency::kMetadata))
+      version = (co_await fetch_tail(route_.to, pack, Urgency::kMetadata, kShortTail)).version;
+  } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is copied again.
+  }
+  if (!version) {
+    try {
+      version = co_await copy_pack(route_, pack);
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): read_back() tells whether that matters.
+    }
+    if (version != 0) newly_partial_.insert(pack);
+  }
+  if (version != 0) partial_.insert(pack);
+  co_return version;
+}
+
+Task<std::optional<uint32_t>> Copier::provide_object(ObjectId id) {
+  if (co_await route_.to.store.get_tail(timeline_key(id), 1, Urgency::kMetadata)) co_return 0;
+  const auto turn = co_await route_.downloads.acquire();
+  const auto content = co_await route_.from.store.get(timeline_key(id), Urgency::kData);
+  if (!content) co_return std::nullopt;
+  co_await store(id, *content);
+  co_return 0;
+}
+
+// A page, or the list of points.
+Task<> Copier::provide_value(ObjectId id) {
+  try {
+    open_block(route_.to.key, id, 0, co_await get_object({*this, route_.to.key}, id));
+    co_return;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  const Bytes content = co_await get_object(route_.from, id);
+  open_block(route_.to.key, id, 0, content);
+  co_await store(id, content);
+}
+
+Task<> Copier::store(ObjectId id, Bytes content) {
+  co_await route_.to.store.put(timeline_key(id), {content}, Urgency::kData);
+  route_.copied_bytes += content.size();
+}
+
+}  // namespace varve::mirror

@@ -1,0 +1,78 @@
+#include "node/mirror/heal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/collect/mark.h"
+#include "node/collect/refusals.h"
+#include "node/collect/store_check.h"
+#include "node/mirror/copier.h"
+#include "stored/catalogue/catalogue.h"
+#include "stored/pack/pack_file.h"
+
+namespace varve::mirror {
+namespace {
+
+constexpr size_t kPacksAtOnce = 32;
+
+// A higher version would hide the one that is put back, which has all that it had.
+Task<> put_back_pack(Route& route, PackId pack) {
+  for (uint32_t version = co_await copy_pack(route, pack) + 1; version <= kMaxPackVersion; ++version) {
+    const auto object = co_await route.to.store.get(pack_key(pack, version), Urgency::kData);
+    try {
+      if (object) co_await verify_pack(route.to.key, pack, *object);
+      continue;
+    } catch (const PackError& error) {
+      spdlog::info("deleting {}: {}", pack_key(pack, version), error.what());
+    }
+    co_await route.to.store.remove({pack_key(pack, version)});
+  }
+}
+
+Task<> put_back_timeline(Route& route, std::string group) {
+  Copier copier(route);
+  co_await copier.copy_timeline((co_await find_catalogue(route.to, group)).timeline, {});
+}
+
+Task<> unless_damaged(Task<> work) {
+  try {
+    co_await work;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    spdlog::info("not healed from the other bucket: {}", error.what());
+  }
+}
+
+}  // namespace
+
+// What is put back may name more that is lost.
+Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool read_data, size_t memory,
+                       std::string& doing) {
+  if (other.key != damaged.key)
+    throw Error(ErrorCode::kUsage,
+                "the kit of --heal-from has another encryption key, so it is no copy of this bucket");
+  RefusalsAsDamage target(damaged.store);
+  Route route{other, {target, damaged.key}};
+  for (std::set<std::string> tried;;) {
+    CheckReport report = co_await check_store(damaged, group, read_data, memory, doing);
+    doing = "copying from the other bucket";
+    const uint64_t before = route.copied_bytes;
+    ObjectSet packs;
+    std::set<std::string> groups;
+    for (const Damage& damage : report.damage) {
+      if (!tried.insert(damage.key).second) continue;
+      if (const auto pack = parse_pack_key(damage.key)) {
+        packs.add(*pack);
+      } else {
+        for (const SpoiledPoints& spoiled : damage.spoils) groups.insert(spoiled.group);
+      }
+    }
+    for (const std::string& name : groups) co_await unless_damaged(put_back_timeline(route, name));
+    co_await for_each_object(packs, kPacksAtOnce,
+                             [&](PackId pack) { return unless_damaged(put_back_pack(route, pack)); });
+    if (route.copied_bytes > before) continue;
+    for (const Damage& damage : report.damage) tried.erase(damage.key);
+    co_return Healed{{tried.begin(), tried.end()}, std::move(report)};
+  }
+}
+
+}  // namespace varve::mirror

@@ -1,0 +1,91 @@
+// Keeps a second bucket, from the first alone. See docs/mirror.md.
+//
+// The invariant: the mirror has all that its own newest catalogues need. A catalogue is published only after
+// that, and an object is deleted only once a walk of all of them has not asked for it.
+#pragma once
+
+#include "history/standby/catalogue_watch.h"
+#include "node/mirror/claim.h"
+#include "node/mirror/copier.h"
+
+namespace varve::mirror {
+
+struct Options {
+  Duration every = 10s;
+  Duration delete_after{};  // The mirror remembers it. Zero leaves it as it is.
+  // These groups follow the first bucket although it lacks history. That gets a mirror going again after a
+  // loss, which is no figure. Off, since the mirror may have the only copy. Name a group once you have
+  // restored what you want of it: see journal/mirror.md.
+  std::set<std::string> accepted_losses;
+};
+
+struct GroupStatus {
+  std::optional<Catalogue> held;           // The mirror's newest.
+  std::optional<Timestamp> current_as_of;  // When the first bucket was last seen to have no later one.
+  std::optional<Timestamp> kept_until;     // If the first bucket's group is deleted.
+  std::optional<Error> trouble;
+
+  bool has_history() const { return held && !held->deleted; }
+};
+
+struct Status {
+  std::map<std::string, GroupStatus> groups;
+  std::optional<Error> trouble;  // Of the last look at the first bucket, or else of the last audit.
+  uint64_t copied_bytes = 0;
+  uint64_t deleted_objects = 0;
+};
+
+class Service {
+ public:
+  Service(Bucket from, Bucket to, Options options);
+
+  // Brings every group up to date, and audits the mirror if that is due. A group's failure is in its status.
+  Task<> catch_up();
+
+  // Does so for ever, each group at its own pace. It ends only by throwing a refusal of the target.
+  Task<> run();
+
+  // Either of those does this first. Throws kFenced if the target may not be used.
+  Task<> take();
+  Task<> release() { return claim_.release(); }
+
+  Status status() const;
+
+ private:
+  struct Group : GroupStatus {
+    Group(const Bucket& from, const std::string& name) : watch(from, name) {}
+    standby::CatalogueWatch watch;
+    bool is_loaded = false;
+    Instant rests_until;  // After a failure, for as long as that took.
+    Semaphore turn{1};
+  };
+
+  Task<> find_groups();
+  Task<> for_each_group(std::function<Task<>(const std::string&, Group&)> visit);
+  Task<> step(const std::string& name, Group& group);
+  Task<> load(const std::string& name, Group& group);
+  Task<Catalogue> look(const std::string& name, Group& group);
+  Task<bool> follow(Group& group, Catalogue next, bool is_first_try, bool is_last_try);
+  Task<bool> descends_from(const Catalogue& held, const Catalogue& next);
+  Task<bool> may_forget(Group& group, const Catalogue& next);
+  Task<> update_roster(std::string name, bool is_listed);
+  bool is_audit_due() const;
+  Task<> audit();
+  Task<> noting(std::optional<Error>& trouble, std::string what, Task<> work);
+
+  std::unique_ptr<ObjectStore> source_;
+  Options options_;
+  Route route_;
+  Claim claim_;
+  bool is_taken_ = false;
+  std::map<std::string, Group> groups_;
+  std::optional<Roster> roster_;
+  std::map<std::string, bool> roster_changes_;
+  std::optional<Error> trouble_;
+  std::optional<Error> audit_trouble_;
+  uint64_t deleted_objects_ = 0;
+  Semaphore stepping_{32};
+  Semaphore enrolling_{1};
+};
+
+}  // namespace varve::mirror

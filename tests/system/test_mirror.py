@@ -1,0 +1,144 @@
+"""`varve mirror`: restoring from it alone, healing from it, and moving a cluster onto it."""
+
+import random
+import re
+import shutil
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from lab.harness.load import AWKWARD
+from lab.harness.programs import MiB, run, wait_until
+
+ROOT = Path(__file__).parents[2]
+QUICK = {"store_latency": "2ms-10ms", "store_list_delay": "0s"}
+
+
+@pytest.fixture
+def lab(make_lab):
+    return make_lab(**QUICK)
+
+
+def store_in(config):
+    return tomllib.loads(config.read_text())["store"]
+
+
+@pytest.fixture
+def other_store(make_lab):
+    """Another lab's store, which has other keys."""
+    other = make_lab(nodes=2, store_latency="2ms-10ms")
+    other.kill(*other.names("node"), *other.names("etcd"))
+    store = store_in(other.kit)
+    keys = {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"]}
+    return {"store": store["url"] + "/second", "env": keys}
+
+
+def words(lab, second):
+    lab.env |= second["env"]
+    return ("mirror", "--from-store", lab.kit, "--to", second["store"], "--kit", lab.dir / "mirror.toml")
+
+
+def write(lab, host, name):
+    lab.load(host, bytes="3MB", **AWKWARD).wait()
+    point = lab.bookmark("g", name, "--pin")
+    lab.wait("g", "shipped")
+    return point
+
+
+@pytest.mark.parametrize("target", ["other_store", "plain_minio"])
+def test_a_whole_history_outlives_kills_and_the_first_bucket(request, target, lab):
+    command = words(lab, request.getfixturevalue(target))
+    lab.create_group("g", keep_all="1s", keep="none")
+    host = lab.protect("g/a", "g/b", size=2 * MiB)
+    points = [write(lab, host, "first")]
+    metrics = lab.dir / "mirror.prom"
+    service = (*command, "--every=100ms", "--delete-after=1s", "--metrics", metrics)
+    for life in range(2):
+        mirror = lab.start_varve(*service)
+        wait_until(lambda log=mirror.log: "keeping a mirror" in log.read_text(), "the mirror")
+        for step in range(2):
+            lab.varve("gc")
+            points.append(write(lab, host, f"p{life}{step}"))
+        time.sleep(random.random() / 2)
+        mirror.kill()
+    first_kit, lab.kit = lab.kit, lab.dir / "mirror.toml"
+    lab.varve("check", "--read-data", "--from-store", lab.kit)
+
+    mirror = lab.start_varve(*service)
+    wait_until(lambda: "keeping a mirror" in mirror.log.read_text(), "the mirror")
+    assert mirror.stop() == 0
+    assert lab.json(*command, "--once")["groups"][0]["state"] == "following"
+    run("sh", "-c", "promtool check metrics < mirror.prom", cwd=lab.dir)
+    run("promtool", "test", "rules", ROOT / "packaging/mirror/alerts_test.yml")
+    used = re.findall(r"varve_\w+", (ROOT / "packaging/mirror/alerts.yml").read_text())
+    assert set(used) <= set(re.findall(r"varve_\w+", metrics.read_text()))
+
+    lab.kill(*lab.names(""))
+    shutil.rmtree(lab.data_dir("store"))
+    first_kit.unlink()
+    for point in points:
+        lab.assert_exact(point, from_store=True)
+
+
+def test_a_check_heals_from_it_and_mistakes_change_nothing(lab, other_store, bucket_of):
+    command = (*words(lab, other_store), "--once")
+    kit, new_kit, first = lab.dir / "mirror.toml", lab.dir / "new.toml", store_in(lab.kit)["url"]
+    lab.create_group("g")
+    point = write(lab, lab.protect("g/a", size=2 * MiB), "p")
+    assert lab.json(*command)["copied_bytes"] > 0
+    kits = kit.read_text(), lab.kit.read_text()
+    for source, to, file, code, why in (
+        (lab.kit, other_store["store"], lab.kit, 2, "never overwritten"),
+        (lab.kit, other_store["store"] + "2", kit, 2, "never overwritten"),
+        (lab.kit, first + "/inside", new_kit, 2, "outside"),
+        (kit, first, lab.kit, 1, "swapped"),
+    ):
+        mistake = ("mirror", "--from-store", source, "--to", to, "--kit", file)
+        assert why in lab.varve(*mistake, expect=code).stderr
+    assert kits == (kit.read_text(), lab.kit.read_text())
+    assert not new_kit.exists()
+
+    bucket = bucket_of(lab)
+    for source in (("--from-store", lab.kit), ("--config", lab.root / "cluster.toml")):
+        for pack in bucket.objects.filter(Prefix="packs/"):
+            content = pack.get()["Body"].read()
+            pack.put(Body=content[:40] + bytes([content[40] ^ 1]) + content[41:])
+        for timeline in list(bucket.objects.filter(Prefix="timelines/")):
+            timeline.delete()
+        lab.varve("check", "--from-store", lab.kit, expect=6)
+        assert len(lab.json("check", "--read-data", "--heal-from", kit, *source)["healed"]) >= 2
+        lab.assert_exact(point, from_store=True)
+
+
+def test_a_running_cluster_moves_onto_its_mirror(lab, other_store):
+    command = words(lab, other_store)
+    lab.create_group("g")
+    host = lab.protect("g/a", size=2 * MiB)
+    points = [write(lab, host, "early")]
+    lab.varve(*command, "--once")
+    points.append(write(lab, host, "late"))
+
+    first, second = store_in(lab.kit), store_in(lab.dir / "mirror.toml")
+    load = lab.load(host, rate="100kB/s", **AWKWARD)
+    for node in lab.names("node"):
+        lab.kill(node)
+        config = lab.root / "config" / f"{node}.toml"
+        for setting in ("url", "access_key", "secret_key"):
+            config.write_text(config.read_text().replace(f'"{first[setting]}"', f'"{second[setting]}"'))
+        lab.start(node)
+    assert "let `varve mirror` catch up" in lab.varve("adopt", "--yes", expect=1).stderr
+    lab.varve(*command, "--once")
+    assert lab.json("adopt", "--yes")["losses"] == {}
+    load.finish()
+    points.append(write(lab, host, "moved"))
+    assert "has moved onto" in lab.varve(*command, expect=1).stderr
+
+    lab.kill("store")
+    lab.kit = lab.dir / "mirror.toml"
+    lab.varve("gc")
+    lab.varve("check", "--read-data")
+    assert lab.group("g")["gaps"] == []
+    for point in points:
+        lab.assert_exact(point, from_store=True)

@@ -1,0 +1,481 @@
+// A mirror of real nodes' bucket: killed at every step, beside collections, and after the first has lost
+// data.
+#include <gmock/gmock.h>
+
+#include "node/collect/store_check.h"
+#include "node/mirror/heal.h"
+#include "node/mirror/service.h"
+#include "stored/catalogue/skipping.h"
+#include "unit/collect/packs.h"
+
+namespace varve::rig {
+namespace {
+
+using Objects = std::map<std::string, Bytes>;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Key kKey{1};
+const mirror::Options kHasty{.every = 1s, .delete_after = 3min};
+
+// One run of `varve mirror`.
+struct Keeper {
+  Keeper(sim::SimStore& first, sim::SimStore& second, mirror::Options options = kHasty)
+      : from(first.attach()),
+        to(second.attach(), "mirror", hook),
+        service({*from, kKey}, {to, kKey}, std::move(options)) {}
+
+  Interceptor hook;
+  std::unique_ptr<ObjectStore> from;
+  HookedStore to;
+  mirror::Service service;
+};
+
+// Returns what went wrong.
+Task<std::string> mirror_once(sim::SimStore& first, sim::SimStore& second, mirror::Options options = kHasty) {
+  Keeper keeper(first, second, std::move(options));
+  std::string trouble;
+  try {
+    co_await finally(keeper.service.catch_up(), keeper.service.release());
+  } catch (const Error& error) {
+    trouble = error.what();
+  }
+  const mirror::Status status = keeper.service.status();
+  for (const auto& [name, group] : status.groups) trouble += group.trouble ? group.trouble->what() : "";
+  co_return trouble + (status.trouble ? status.trouble->what() : "");
+}
+
+// For long enough that all which is not needed is deleted.
+Task<std::string> mirror_for_long(sim::SimStore& first, sim::SimStore& second) {
+  std::string trouble;
+  for (int round = 0; round < 3; ++round) {
+    co_await sleep_for(4min);
+    trouble = co_await mirror_once(first, second);
+  }
+  co_return trouble;
+}
+
+// Reads back every retained piece, and compares those points with what the host wrote.
+Task<> expect_whole(sim::SimStore& store, std::vector<KnownPoint> points) {
+  const auto direct = store.attach();
+  std::string doing;
+  for (const Damage& damage : (co_await check_store({*direct, kKey}, "g", true, 8 * kMiB, doing)).damage)
+    ADD_FAILURE() << damage.what;
+  for (const KnownPoint& point : points) {
+    Archive archive({*direct, kKey}, 8 * kMiB);
+    Source source(archive, point.group);
+    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, point.time)});
+    EXPECT_TRUE((co_await moment->read(moment->volumes().begin()->first, 0, kVolumeSize)).text() ==
+                point.image);
+  }
+}
+
+Task<KnownPoint> pin(Site& site, std::string name) {
+  KnownPoint point = co_await site.ship("g");
+  const CreateBookmarkRequest request{.name = std::move(name), .pinned = true};
+  point.time = (co_await site.admin.call_leader("g", request, kPatience)).time;
+  co_await site.ship("g");
+  co_return point;
+}
+
+// The first bucket at three times. Between the last two it was thinned, hollowed and swept.
+struct Story {
+  Objects early, before, after;
+  KnownPoint first, last;
+};
+
+Task<Story> tell_story(Site& site, sim::SimStore& store) {
+  Story story;
+  story.first = co_await make_sparse_packs(site);
+  story.early = store.objects();
+  co_await write_delta(site);
+  for (const uint64_t at : {kVolumeSize / 8, kVolumeSize / 4, kVolumeSize / 4}) {
+    co_await site.write("g", at, noise(kVolumeSize - at, runtime().random()));
+    co_await site.ship("g");
+  }
+  story.last = co_await pin(site, "last");
+  co_await sleep_for(3s);
+  co_await site.ship("g");
+  story.before = store.objects();
+  co_await site.collect();
+  story.after = store.objects();
+  co_return story;
+}
+
+// Kills the mirror after that many changes, or calls `event` after that many probes. False if there were
+// fewer.
+Task<bool> run_until_step(sim::SimStore& first, sim::SimStore& second, int step,
+                          std::function<void()> event) {
+  Keeper keeper(first, second);
+  const Promise<> killed;
+  keeper.hook = [&](Request request) -> Task<> {
+    if (!request.is_done || request.what.starts_with("list ")) co_return;
+    if (request.what.starts_with("probe ") != static_cast<bool>(event) || step-- != 0) co_return;
+    if (event) co_return event();
+    killed.set();
+    co_await sleep_for(1h);
+  };
+  co_await race(keeper.service.catch_up(), killed.get());
+  co_return step < 0;
+}
+
+TEST(Mirror, IsWholeWhereverItIsKilledAndGoesOn) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const Story story = co_await tell_story(site, store);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    sim::SimStore first(world);
+    Objects mirrored;
+    // A first copy, a step, the hollowed packs, and the deletions.
+    for (const Objects* stage : {&story.early, &story.before, &story.after, &story.after}) {
+      first.objects() = *stage;
+      co_await sleep_for(4min);
+      for (int step = 0;; ++step) {
+        SCOPED_TRACE(step);
+        sim::SimStore second(world);
+        second.objects() = mirrored;
+        second.faults().list_delay = step % 2 == 0 ? 0s : 1h;
+        if (!co_await run_until_step(first, second, step, {})) {
+          if (step % 2 == 1) continue;
+          mirrored = second.objects();
+          break;
+        }
+        const auto direct = second.attach();
+        if (!mirrored.empty() || co_await find_any_catalogue({*direct, kKey}, "g"))
+          co_await expect_whole(second, {story.first});
+        EXPECT_EQ(co_await mirror_once(first, second), "");
+        co_await sleep_for(1min);  // What the dead one had sent has landed.
+        co_await expect_whole(second, {stage == &story.early ? story.first : story.last});
+      }
+    }
+    sim::SimStore second(world);
+    second.objects() = mirrored;
+    EXPECT_EQ(bytes_under(second, "packs/"), bytes_under(first, "packs/"));
+    EXPECT_EQ(first.counters().puts + first.counters().removes, 0);
+  });
+}
+
+TEST(Mirror, IsWholeWheneverACollectionOvertakesIt) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const Story story = co_await tell_story(site, store);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    // It has hollowed, and has yet to delete anything else.
+    Objects hollowed = story.after;
+    for (const auto& [key, content] : story.before) {
+      if (!key.starts_with("catalogues/") && !story.after.contains(key + ".1"))
+        hollowed.emplace(key, content);
+    }
+    HookedStore::sees_probes = true;
+    for (const Objects& collected : {story.after, hollowed}) {
+      for (int step = 0, is_reached = 1; is_reached != 0; ++step) {
+        SCOPED_TRACE(step);
+        sim::SimStore first(world);
+        sim::SimStore second(world);
+        first.objects() = story.before;
+        is_reached =
+            co_await run_until_step(first, second, step, [&] { first.objects() = collected; }) ? 1 : 0;
+        co_await expect_whole(second, {story.last});
+      }
+    }
+    HookedStore::sees_probes = false;
+  });
+}
+
+TEST(Mirror, FollowsABusyClusterThroughKillsAndLateRequests) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    const auto test = [](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+      const KnownPoint pinned = co_await make_sparse_packs(site);
+      sim::SimStore second(world);
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      store.faults().list_delay = 5s;
+      second.faults() = {
+          .stragglers = 0.01, .errors = 0.002, .late = 5s, .duplicates = 0.05, .list_delay = 5s};
+      bool is_busy = true;
+      Scope load;
+      load.spawn([&]() -> Task<> {
+        for (uint64_t round = 0; round < 30; ++round, co_await sleep_for(2s)) {
+          const uint64_t at = runtime().random() % 8 * (kVolumeSize / 8);
+          co_await site.write("g", at, noise(kVolumeSize - at, round % 7));
+          co_await (round % 3 == 0 ? write_delta(site) : site.ship("g"));
+          if (round % 2 == 0) co_await site.collect();
+        }
+        is_busy = false;
+      });
+      while (is_busy) {
+        Keeper keeper(store, second, {.every = 1s, .delete_after = 10s});
+        Scope running;
+        running.spawn([&]() -> Task<> { co_await failure_of(keeper.service.run()); });
+        for (int look = 0; look < 5; ++look) {
+          co_await sleep_for(runtime().random() % 6000 * 1ms);
+          sim::SimStore alone(world);
+          alone.objects() = second.objects();
+          co_await expect_whole(alone, {pinned});
+        }
+      }
+      EXPECT_GT(second.counters().removes, 50);
+      second.faults() = {};
+      const KnownPoint last = co_await pin(site, "last");
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      co_await expect_whole(second, {pinned, last});
+    };
+    simulate(test, seed);
+  }
+}
+
+TEST(Mirror, NeverFollowsTheFirstBucketsLosses) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const Story story = co_await tell_story(site, store);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    const auto expect_kept = [&](sim::SimStore& first, std::string why) -> Task<> {
+      EXPECT_THAT(co_await mirror_for_long(first, second), HasSubstr(why));
+      co_await expect_whole(second, {story.first, story.last});
+    };
+    sim::SimStore older(world);
+    co_await expect_kept(older, "holds no Varve history");
+    store.objects().clear();
+    co_await expect_kept(store, "");  // The cluster may yet commit to it.
+    co_await await_job(site.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience);
+    co_await expect_kept(store, "started over or gone back");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+
+    older.objects() = story.early;
+    co_await expect_kept(older, "is behind the mirror");
+    Site adopter(world, older);
+    co_await sleep_for(3s);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    co_await expect_kept(older, "another cluster's mirror");
+    store.objects() = story.after;
+    second.objects().clear();
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    co_await expect_kept(older, "started over or gone back");
+    EXPECT_THAT(co_await mirror_once(older, second, {.accepted_losses = {"g"}}), HasSubstr("cannot hold"));
+    co_await expect_whole(second, {story.last});
+    store.objects() = story.before;
+    second.objects().clear();
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    EXPECT_EQ(co_await mirror_once(older, second, {.accepted_losses = {"g"}}), "");
+    EXPECT_EQ(co_await mirror_for_long(older, second), "");
+    co_await expect_whole(second, {story.first});
+  });
+}
+
+Task<> delete_group(Site& site) {
+  const auto kv = site.kv.attach("admin");
+  co_await site.admin.call_any(DeleteGroupRequest{(co_await load<GroupInfo>(*kv, group_key("g"))).value},
+                               kPatience);
+}
+
+TEST(Mirror, FollowsAnAdoptionAndKeepsADeletedGroupForTheDelay) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const KnownPoint point = co_await make_sparse_packs(site);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    Site adopter(world, store);
+    co_await sleep_for(3s);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    co_await delete_group(adopter);
+    co_await adopter.collect();
+    for (int run = 0; run < 2; ++run, co_await sleep_for(2min)) {
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      co_await expect_whole(second, {point});
+    }
+    EXPECT_EQ(co_await mirror_for_long(store, second), "");
+    EXPECT_EQ(bytes_under(second, "packs/") + bytes_under(second, "timelines/"), 0);
+    co_await adopter.create("g");
+    const KnownPoint remade = co_await adopter.fill("g", 1);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    co_await delete_group(adopter);
+    co_await adopter.create("g");
+    co_await adopter.fill("g", 2);
+    EXPECT_THAT(co_await mirror_for_long(store, second), HasSubstr("another group has taken the name"));
+    co_await expect_whole(second, {remade});
+  });
+}
+
+TEST(Mirror, PublishesNoRotAndHealsEachLossOfEitherBucket) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const Story story = co_await tell_story(site, store);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    sim::SimStore sound(world);
+    EXPECT_EQ(co_await mirror_once(store, sound), "");
+    sim::SimStore unhollowed(world);
+    for (const Objects& stage : {story.before, story.after}) {
+      store.objects() = stage;
+      EXPECT_EQ(co_await mirror_once(store, unhollowed, {}), "");
+    }
+    for (const auto& [key, content] : Objects(sound.objects())) {
+      if (writer_in(key).empty()) continue;
+      for (const bool is_rotten : {true, false}) {
+        SCOPED_TRACE(key + (is_rotten ? " is rotten" : " is lost"));
+        store.objects() = story.after;
+        store.damage(key);
+        if (!is_rotten) store.objects().erase(key);
+        sim::SimStore second(world);
+        if ((co_await mirror_once(store, second)).empty()) {
+          co_await expect_whole(second, {story.first});  // No point needs those bytes.
+          continue;
+        }
+        EXPECT_EQ(bytes_under(second, "catalogues/"), 0);
+        co_await sleep_for(4min);
+        EXPECT_EQ(co_await mirror_once(store, sound), "");
+        EXPECT_EQ(sound.objects().at(key), content);
+
+        const auto from = unhollowed.attach();
+        const auto to = store.attach();
+        std::string doing;
+        const auto healed = co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", true, 8 * kMiB, doing);
+        EXPECT_EQ(healed.keys.size(), 1);
+        EXPECT_THAT(healed.report.damage, IsEmpty());
+        EXPECT_EQ(co_await mirror_once(store, second), "");
+        second.objects().erase(key);
+        co_await sleep_for(4min);
+        EXPECT_EQ(co_await mirror_once(store, second), "");
+        co_await expect_whole(second, {story.first, story.last});
+      }
+    }
+  });
+}
+
+TEST(Mirror, GoesPastALossOnlyWhenToldAndCopiesAllTheRest) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await make_sparse_packs(site);
+    for (uint64_t round = 0; round < 4; ++round) co_await site.fill("g", 100 + round);
+    const KnownPoint last = co_await pin(site, "last");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    const auto direct = store.attach();
+    store.objects().erase(
+        timeline_key((co_await find_catalogue({*direct, kKey}, "g")).timeline.pages.at(0).id));
+    sim::SimStore second(world);
+    EXPECT_THAT(co_await mirror_once(store, second, {.delete_after = 720h}), HasSubstr("--accept-loss g"));
+    second.objects().erase(second.objects().lower_bound("packs/"), second.objects().end());
+    EXPECT_EQ(co_await mirror_once(store, second, {.accepted_losses = {"g"}}), "");
+    EXPECT_THAT(co_await mirror_once(store, second, {}), "");
+    const auto mirrored = second.attach();
+    EXPECT_EQ((co_await read_mirror_note({*mirrored, kKey})).value().delete_after, 720h);
+    EXPECT_THAT(co_await mirror_for_long(store, second), HasSubstr("is missing"));
+    store.objects() = second.objects();
+    co_await site.expect_exact(last);
+  });
+}
+
+TEST(Mirror, RefusesEveryTargetButItsOwn) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const KnownPoint point = co_await make_sparse_packs(site);
+    sim::SimStore second(world);
+    sim::SimStore strangers(world);
+    Site stranger(world, strangers);
+    co_await make_sparse_packs(stranger);
+    EXPECT_THAT(co_await mirror_once(store, strangers), HasSubstr("is no mirror"));
+    EXPECT_THAT(co_await mirror_once(store, store), HasSubstr("is no mirror"));
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    const Objects mirrored = second.objects();
+    EXPECT_THAT(co_await mirror_once(second, store), HasSubstr("swapped"));
+    EXPECT_THAT(co_await mirror_once(second, second), HasSubstr("the same bucket"));
+    EXPECT_THAT(co_await mirror_once(strangers, second), HasSubstr("another cluster's mirror"));
+    EXPECT_TRUE(second.objects() == mirrored);
+
+    Keeper keeper(store, second);
+    const Promise<> ended;
+    Scope running;
+    running.spawn(deliver(keeper.service.run(), ended));
+    co_await sleep_for(5s);
+    EXPECT_THAT(co_await mirror_once(store, second), HasSubstr("another `varve mirror`"));
+    Site adopter(world, second);
+    co_await sleep_for(3s);
+    EXPECT_TRUE(
+        co_await failure_of(await_job(adopter.admin, AdoptRequest{.spares_live_owner = true}, kPatience)));
+    EXPECT_FALSE(ended.settled());
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    EXPECT_EQ(co_await failure_of(ended.get()), ErrorCode::kFenced);
+    EXPECT_THAT(co_await mirror_once(store, second), HasSubstr("a cluster has moved onto"));
+    co_await adopter.collect();
+    co_await expect_whole(second, {point});
+  });
+}
+
+Task<> point_at(Site& site, sim::SimStore& store) {
+  for (auto& [name, machine] : site.machines) {
+    site.kill(name);
+    machine.other_store = &store;
+  }
+  co_await site.restart_each();
+}
+
+TEST(Mirror, ARunningClusterMovesOntoItOnlyOnceItHasCaughtUp) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const Story story = co_await tell_story(site, store);
+    sim::SimStore early(world);
+    sim::SimStore second(world);
+    early.objects() = story.early;
+    EXPECT_EQ(co_await mirror_once(early, second), "");
+    co_await point_at(site, second);
+    co_await site.write("g", 0, noise(64 * kKiB, 99));
+    EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience)),
+              ErrorCode::kFailed);
+    EXPECT_TRUE(co_await failure_of(site.collect()));
+    co_await expect_whole(second, {story.first});
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    EXPECT_THAT((co_await await_job(site.admin, AdoptRequest{}, kPatience)).losses, IsEmpty());
+    EXPECT_TRUE((co_await await_job(site.admin, AdoptRequest{}, kPatience)).was_ours);
+    const KnownPoint moved = co_await pin(site, "moved");
+    co_await site.create("h");
+    co_await site.fill("h", 1);
+    co_await site.collect();
+    EXPECT_THAT((co_await site.check()).damage, IsEmpty());
+    EXPECT_THAT(co_await mirror_once(store, second), HasSubstr("a cluster has moved onto"));
+    EXPECT_THAT(co_await mirror_once(second, store), HasSubstr("is no mirror"));
+
+    store.objects().clear();
+    co_await point_at(site, store);
+    EXPECT_EQ(co_await mirror_once(second, store), "");
+    EXPECT_THAT((co_await await_job(site.admin, AdoptRequest{}, kPatience)).losses, IsEmpty());
+    co_await expect_whole(store, {story.first, story.last, moved, co_await site.fill("h", 2)});
+  });
+}
+
+TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint mirrored = co_await site.fill("g", 1);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    const KnownPoint later = co_await site.fill("g", 2);
+    co_await point_at(site, second);
+    EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{}, kPatience)), ErrorCode::kFailed);
+    const AdoptRequest accepting{.accepted_losses = {"g"}};
+    EXPECT_EQ((co_await await_job(site.admin, accepting, kPatience)).losses.size(), 1);
+    co_await site.collect();
+    const auto from = store.attach();
+    const auto to = second.attach();
+    std::string doing;
+    co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", false, 8 * kMiB, doing);
+    co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 3)});
+  });
+}
+
+TEST(Skipping, AReaderWithoutListingsFindsOneOfTheTwoAfterEachPut) {
+  sim::World world(1);
+  sim::SimStore store(world);
+  store.faults().list_delay = 1000h;
+  world.run([&]() -> Task<> {
+    Interceptor hook;
+    HookedStore hooked(store.attach(), "mirror", hook);
+    const auto direct = store.attach();
+    const Series read({*direct, kKey}, "s/");
+    uint64_t last = 0;
+    for (const uint64_t next : {1UL, 2UL, 9UL, 64UL, 1025UL, 70'000UL, kEraLength, (4 * kEraLength) + 1100}) {
+      hook = [&](Request) -> Task<> {
+        const auto found = (co_await read.newest()).value_or(Series::Version{0, encode(uint64_t{0})});
+        EXPECT_THAT(decode<uint64_t>(found.content), testing::AnyOf(last, next));
+        EXPECT_EQ(found.later, Series::Later::kNone);
+      };
+      co_await publish_skipping({hooked, kKey}, {{hooked, kKey}, "s/"}, last, next, encode(next));
+      EXPECT_EQ((co_await read.survey()).highest, last = next);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
