@@ -51,7 +51,7 @@ Nothing longer is stored about the hosts' bytes: the tags are of what was compre
 
 A first mend used both in two special cases. It still kept a block that matched by chance beside one that differed, so the table held for a volume's first copy, whose pieces are long. That is no safe default for a command that had been exact.
 
-### One rule
+### Two checksums in a pack that differs, since replaced
 
 **In a pack of which anything differs, no byte is kept on the word of one checksum.** A matching piece must match by its blocks too. One that is mended by blocks is checked whole, and fetched whole if that fails. What has only one checksum is fetched.
 This replaces the sixteenth and both special cases. `Comparison.FetchesAChanceMatchBesideAChangedBlock` and its neighbours plant real collisions.
@@ -64,7 +64,7 @@ This replaces the sixteenth and both special cases. `Comparison.FetchesAChanceMa
 With 120 scattered pages in 96 MiB, an old disk moves 987,136 bytes, and the store sends 1.7% of the volume. An identical disk moves none, and the store sends 0.8%.
 The price is in packs without block sums, such as those of 4 KiB writes or of data that shrinks very well: one change fetches all that the moment has of the pack. A pack that differs is also read from the disk twice. Neither was timed. `comparison.cc` grew from 281 lines to 376.
 
-### The odds that are left
+### The odds that this left
 
 In a pack that is seen to differ, a wrong block needs two chance matches: under 1 in 10¹² for 10 GB of changes.
 But a pack in which all matches is kept on one checksum for each piece, or an identical disk would download all that has no block sums. So if just one piece of a pack has changed, it is missed once in four billion times.
@@ -77,4 +77,23 @@ What is left of an overwritten piece with no block sums is fetched unseen, so a 
 | A million: every pack of a terabyte, at 1 MiB each | 1 in 4,100 |
 
 These were worked out, not seen. 10 GB of changes spread evenly over a terabyte put 150 in each pack of 64 MiB, and so take next to no chance.
-It stays open as `KnownIssue.AChanceMatchThatIsItsPacksOnlyChangeIsKept`. Fetching every pack's block sums would close it for the pieces that have them, and longer sums for new history. `--full` takes no chance.
+
+## 64 bits for every byte that is kept
+
+A test with a real collision showed it: the only changed page of a pack stayed on the disk. The rule is now that **a byte is kept only once 64 bits of checksums that cover it have matched**, whatever its neighbours do.
+
+| Option | Verdict |
+| --- | --- |
+| Only what is stored: a piece's 32 bits and its block's 32 | It is the rule for older packs. A page of 4 KiB has one sum, and most of a database's packs have no block sums, so an identical disk would download all of those |
+| One long sum for each frame or pack | Next to free, but one overwritten page makes it useless |
+| 64 bits in the timeline | Merges would upload them again and again, and every extent in memory would grow |
+| The upper half of each XXH3-64, in the pack | Chosen. The reducer computed it already, and threw it away. It is 4 bytes for each piece, and for each block that has a sum |
+| 128 bits | Three times those bytes, so about 10% of PostgreSQL's ratio by the figure below. With 64, a terabyte of changed blocks keeps a wrong one in one restore of 70 billion |
+| A section of their own | Short reads would not fetch the halves that they do not use. But it needs a second request, cache and path through hollowing. A flag in the directory keeps short reads from fetching sums that have no blocks |
+
+`reducer-bench` on a new capture of `pg`, 869 MB in 78,561 writes, gave a ratio of 46.22 before and 44.72 after: 3.2% less, in one run each, at the same 195 MB for each second of CPU.
+We had guessed 1 to 2%. The pieces' halves are 1.7%, and the rest is their places and the blocks' halves. No other stream was measured. By arithmetic, long writes that shrink 6.5 times lose 0.6%.
+
+The disk is still read once: the upper half that was found there rides through the sorter in unused bits of the extent. Every pack's sums are now fetched, also for an identical disk.
+Mending in memory, and the notion of a pack that differs, are gone. The price in older packs is that a piece which differs anywhere is fetched whole.
+XXH3 has no key, so this is exact against chance, and not against bytes that were made to collide.

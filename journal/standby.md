@@ -26,6 +26,26 @@ First copies need no redo, since such a disk is part of no moment. Failing back 
 
 A splitter may be given a device's own path, and never see the folder. So the standby also notes each disk's time or count of writes. A stamp that differs only starts a comparison, and the content decides.
 
+## Changes that leave no trace
+
+A test wrote into an image without moving its stamp, as rot does, and the standby went on saying that it held its moment. Another machine's writes, and those during a killed step, look the same. So there is one rule: **the disks are read back within a set time, and the standby says when that last was.**
+
+| Compared with | Verdict |
+| --- | --- |
+| A file of the standby's own sums | It needs no store and downloads nothing. But it is 2 GB for each terabyte, written at random beside each step, and must agree with the disks after any crash. A write of part of a block would have to read and verify the rest first |
+| History, in one pass beside the steps | Each pack's sums are fetched once. But all that the steps write differs and needs a second look, and the moment may expire meanwhile |
+| History, in slices between the steps | Chosen. The disks are at one moment while a slice is read, and it is the comparison that exists already. It downloads what has no sums: 87% of a restore for the database below, if the disk cache is empty |
+
+| What differs | Verdict |
+| --- | --- |
+| Always mend it | A device that another machine has mounted after a disaster would have its writes undone, by a standby that used to be idle then |
+| Always refuse | One flipped bit would stop a group until someone came |
+| Mend a file whose stamp is as it was left, after saving, and refuse otherwise | Chosen. Nothing on a device tells rot from another machine's write |
+
+`--once` reads everything by default, since its answer is what people act on. A failback's last catch-up, for which applications wait, must therefore give `--verify-within`.
+
+No design can see a change that comes after the last read of that byte and leaves no trace: the standby's inputs are the same with it and without. It can only bound that time and state it. `protect --from` then checks each range before it is overwritten.
+
 ## Whether history still has the standby's moment
 
 A lease would have the standby write the bucket. Without one its moment may expire, and it then [compares](restoring-what-differs.md). With the default retention that takes a stop of three days.
@@ -58,6 +78,22 @@ The guess that the share would fall with the database's size was wrong: changes 
 | Take a page's base from the disk at the same address, and let the checksum judge | A standby would make thousands of wrong guesses a second, and 32 bits would pass one within weeks |
 | Take bases from the disk by an exact map of pieces | A page's base is usually an older version than the disk has, and one miss fetches the whole frame. A page with an unshipped write has no local source at all |
 | Store databases in strips | It changes what the reducer stores, and costs ratio |
+
+### The cause was the missing sums
+
+All three ideas blame the changed pages' frames and bases. That was wrong. Running the standby again, onto disks that were by then identical, downloaded just as much.
+A page that is rewritten leaves the rest of an older, longer piece, which only block sums can check. A database's packs shrink too well to afford them, so those rests are fetched, and they lie in nearly every frame.
+
+`bench.second_site --scale 20 --seconds 10 --unshipped 0`, in which 0.8% differs and a restore downloads about 92 MB. One run each:
+
+| Block sums | Written, of the data | Downloaded, of a restore | Onto identical disks | Ratio of `pg` |
+| --- | --- | --- | --- | --- |
+| Where they are affordable, as now | 39.9% | 88.8% | 87.5% | 44.72 |
+| Always for pieces over 16 KiB (`kPackPerSumOfLong = 0`) | 1.16% | 83.5% | 83.5% | 44.46 |
+| Always for all (`kPackPerSumOfAll = 0`) | 0.81% | 6.8% | 4.9% | 42.76 |
+
+The second row shows that a third of a percent, scattered, is enough to download most frames. The third comes near the target of 2.5%, and would make a standby's passes as much cheaper.
+It costs PostgreSQL another 4.4% of its ratio every day, and no data could then shrink more than about 500 times, not even a second copy. That was not measured on copies of images, so the budgets stay. It is the first thing to weigh next.
 
 ## Tests
 
