@@ -192,3 +192,7 @@ After the two mends above, the long checks of promises ran out of their 1,700 s 
 Each read of a rotten pack was walking its bases three times, and asking for eight versions of each. A base can be at fault only if every object opened and the piece is still wrong, so only that error leads there now.
 We inferred this cause from the logs and the code.
 With one fault and the release build, that check then took 297 s where it had taken 373, once each. A check of a store that lacks packs still took about four minutes, so this was not all of it.
+
+We then timed its steps. A check of a damaged store of 172 MB took 154 s, in two rounds. Each spent 31 s on reading back, where a sound store takes 3 s, and 28 s on one rebuild. Neither was the search for versions.
+After a failure the check asked for the packs' directories one at a time, to see which pieces it spoils, and a rebuild read the timeline one span at a time. Both now go side by side.
+`Damage.ACheckThatMeetsItTakesNoRoundTripForEachPack`, with 150 packs, went from 308 round trips to 141. The two were measured only together, and the real check was not timed again.

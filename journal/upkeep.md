@@ -65,9 +65,10 @@ A piece is still rebuilt if its bases would far outnumber the pieces, and a pack
 
 In the checks of promises, collections had grown to six minutes and looked into 1.5 GB. We took the store for small. It was not: the lab's fault "crash host" waited for a moment in which no synced file of the host changes, and the intents change with every write.
 In one run the next fault had not come after eleven minutes, while the hosts wrote on. The store then held 901 MB, and a collection took 105 s, of which marking took 31 s and tracing 12 s, for 324 MB. With the intents left out of that wait, the fault came within 14 s.
-It rolls back the same files as before.
+It rolls back the same files as before. That share of the checks then held 142 MB, and its longest `gc` took 45 s. It still took 14 minutes in all, of which the faults took two.
+A share without that fault took 696 s before and 705 s after, and its longest `gc` 47 and 55 s, so there the look was not the cause.
 
-Tracing does open a frame again in each round in which another writer's copies lead to it: 93 MB of 308 in that collection. We left that.
+Tracing does open a frame again in each round in which another writer's copies lead to it. In that collection the second round opened 93 of 308 MiB. We left that.
 
 ## When to rewrite
 

@@ -62,6 +62,6 @@ Seeds 4769 and 9375 ran out of their two minutes at `3c9451b1`. The judge was ri
 | Seed | Where the time went | Now |
 | --- | --- | --- |
 | 4769 | 122 s in thinning's last look, of a store of 15 MB | [A look downloads each frame once](../upkeep.md#a-look-that-downloaded-the-store-900-times) |
-| 9375 | 63 s to prove that eight absent bases were not needed, and as much again in the second mark. `Taint` asked for a pack's directory before it looked at what it knew, one piece at a time, and the cache was too small for them all | It looks first. That proof takes 24 s |
+| 9375 | 63 s to prove that eight absent bases were not needed, and then the second mark began that again. `Taint` asked for a pack's directory before it looked at what it knew, one piece at a time, and the cache was too small for them all | It looks first. That proof takes 24 s |
 
 Each seed passes at that commit with only its own change. The second mark still repeats the whole proof.

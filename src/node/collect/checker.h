@@ -58,7 +58,8 @@ class Checker {
   Task<> verify_packs(ObjectSet packs, const ObjectSet& named);
   Task<> read_groups(const std::vector<Catalogue>& catalogues, const std::vector<uint32_t>& walked,
                      Taint* only);
-  Task<> share_pieces(std::vector<Wanted> wanted);
+  static Task<std::vector<Wanted>> take_tainted(Taint& taint, std::vector<Wanted>& wanted);
+  Task<> share_pieces(std::vector<Wanted> wanted, Taint* only);
   Task<> read_pieces(std::vector<Wanted> wanted);
   void note_read(uint64_t bytes);
   void note_loss(const std::string& group, const Loss& loss);

@@ -9,6 +9,7 @@ namespace varve {
 namespace {
 
 constexpr size_t kPiecesInRead = 500'000;
+constexpr size_t kPacksAtOnce = 64;
 constexpr uint64_t kLeastInShare = 64 * kMiB;
 constexpr uint64_t kMostInShare = kGiB;
 constexpr int kBisections = 16;  // Each scans a moment's map. They narrow three days to 4 s.
@@ -28,20 +29,38 @@ Task<> Checker::read_groups(const std::vector<Catalogue>& catalogues, const std:
     const auto turn = co_await room.acquire(cost_of_marking(catalogue.timeline));
     const auto on_pieces = [&](std::vector<Piece> pieces, Timestamp from) -> Task<> {
       const auto alone = co_await adding.acquire();
-      for (const Piece& piece : pieces) {
-        if (only == nullptr || co_await only->touches(range_of(piece)))
-          wanted.push_back({piece, walked[index], from});
-      }
+      for (const Piece& piece : pieces) wanted.push_back({piece, walked[index], from});
       co_await yield();
-      if (wanted.size() >= kPiecesInRead) co_await share_pieces(std::exchange(wanted, {}));
+      if (wanted.size() >= kPiecesInRead) co_await share_pieces(std::exchange(wanted, {}), only);
     };
     const auto on_loss = [&](const Loss& loss) { note_loss(catalogue.group.name, loss); };
     co_await walk_timeline(archive_.bucket, catalogue.timeline, {.pieces = on_pieces, .lost = on_loss});
   });
-  co_await share_pieces(std::move(wanted));
+  co_await share_pieces(std::move(wanted), only);
 }
 
-Task<> Checker::share_pieces(std::vector<Wanted> wanted) {
+// Moves them out of `wanted`.
+Task<std::vector<Checker::Wanted>> Checker::take_tainted(Taint& taint, std::vector<Wanted>& wanted) {
+  const std::vector<Wanted> all = std::exchange(wanted, {});
+  std::vector<Wanted> tainted;
+  for (size_t index = 0, judged = 0; index < all.size(); ++index) {
+    if (index % 4096 == 0) co_await yield();
+    if (index == judged) {  // In turn, each pack would cost a round trip.
+      std::map<PackId, PackRange> firsts;
+      for (; judged < all.size() && firsts.size() < kPacksAtOnce; ++judged)
+        firsts.try_emplace(all[judged].piece.pack, range_of(all[judged].piece));
+      auto next = firsts.begin();
+      co_await parallel_for(firsts.size(), kPacksAtOnce,
+                            [&](size_t) -> Task<> { co_await taint.touches(next++->second); });
+    }
+    const bool touches = co_await taint.touches(range_of(all[index].piece));
+    (touches ? tainted : wanted).push_back(all[index]);
+  }
+  co_return tainted;
+}
+
+Task<> Checker::share_pieces(std::vector<Wanted> wanted, Taint* only) {
+  if (only != nullptr) wanted = co_await take_tainted(*only, wanted);
   struct Share {
     std::vector<Wanted> wanted;
     ReadBackRequest request;
@@ -92,17 +111,13 @@ Task<> Checker::read_pieces(std::vector<Wanted> wanted) {
       note_damage(culprit, error.what());
     }
     std::vector<Wanted> left;
-    std::map<uint32_t, Timestamp> spoiled_from;
     for (size_t index = 0; index < wanted.size(); ++index) {
-      if (index % 4096 == 0) co_await yield();
-      const Wanted& each = wanted[index];
-      if (is_read[index]) continue;
-      if (co_await taint_of(culprit).touches(range_of(each.piece))) {
-        Timestamp& from = spoiled_from.try_emplace(each.group, each.from).first->second;
-        from = std::min(from, each.from);
-      } else {
-        left.push_back(each);
-      }
+      if (!is_read[index]) left.push_back(wanted[index]);
+    }
+    std::map<uint32_t, Timestamp> spoiled_from;
+    for (const Wanted& each : co_await take_tainted(taint_of(culprit), left)) {
+      Timestamp& from = spoiled_from.try_emplace(each.group, each.from).first->second;
+      from = std::min(from, each.from);
     }
     Damage& damage = damaged_.at(culprit);
     if (spoiled_from.empty()) throw Error(ErrorCode::kDamaged, "the history cannot be read: {}", damage.what);

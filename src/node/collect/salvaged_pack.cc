@@ -13,6 +13,15 @@ namespace {
 constexpr size_t kGroupsAtOnce = 4;
 constexpr uint64_t kUsualFrame = 8 * kMiB;
 constexpr int kCompressionLevel = 3;
+constexpr size_t kSpansAtOnce = 8;
+
+Task<> until_damage(Task<> reading) {
+  try {
+    co_await reading;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+}
 
 }  // namespace
 
@@ -58,8 +67,7 @@ Task<> SalvagedPack::gather_group(const Catalogue& catalogue) {
 }
 
 Task<SalvagedPack::Writes> SalvagedPack::find_writes(const Timeline& timeline, Mark after) {
-  Writes writes;
-  const auto note = [&](const Changes& changes) {
+  const auto note = [&](Writes& writes, const Changes& changes) {
     auto piece = changes.pieces.begin();
     for (const Change& change : changes.list) {
       uint64_t skip = 0;
@@ -68,14 +76,19 @@ Task<SalvagedPack::Writes> SalvagedPack::find_writes(const Timeline& timeline, M
       }
     }
   };
-  try {
-    co_await for_each_span(parts_.bucket, timeline, after, {}, [&](const Span& span) {
-      return for_each_segment(parts_.bucket, segments_between(span, after, {}), note);
-    });
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDamaged) throw;
-  }
-  co_return writes;
+  std::vector<Span> spans;
+  co_await until_damage(for_each_span(parts_.bucket, timeline, after, {}, [&](const Span& span) -> Task<> {
+    spans.push_back(span);
+    co_return;
+  }));
+  Writes all;
+  co_await parallel_for(spans.size(), kSpansAtOnce, [&](size_t index) -> Task<> {
+    Writes of_span;  // It is filled on another thread.
+    co_await until_damage(for_each_segment(parts_.bucket, segments_between(spans[index], after, {}),
+                                           std::bind_front(note, std::ref(of_span))));
+    all.merge(of_span);
+  });
+  co_return all;
 }
 
 bool SalvagedPack::take(const Record& record, const std::vector<Wanted>& wanted) {

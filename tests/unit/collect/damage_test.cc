@@ -286,6 +286,26 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
   });
 }
 
+TEST(Damage, ACheckThatMeetsItTakesNoRoundTripForEachPack) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    constexpr int kPacks = 150;
+    constexpr Duration kRoundTrip = 200ms;
+    co_await site.create("g");
+    co_await site.write("g", 0, noise(4 * kKiB, 1));
+    const auto first = co_await added_by(site.ship("g"), store, "packs/");
+    for (int pack = 2; pack <= kPacks; ++pack) {
+      co_await site.write("g", 0, noise(4 * kKiB, pack));
+      co_await site.ship("g");
+    }
+    co_await site.restart_each();
+    store.objects().erase(first.begin()->first);
+    store.faults().least = store.faults().most = kRoundTrip;
+    const Instant began = now();
+    EXPECT_FALSE((co_await site.check()).damage.at(0).cure.empty());
+    EXPECT_LT((now() - began) / kRoundTrip, kPacks * 3 / 2);  // Its other steps take about 140.
+  });
+}
+
 TEST(Damage, HealingThatWaitsForHostsDoesNotHoldUpAnOrderedCollection) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const auto etcd = site.kv.attach();
