@@ -309,7 +309,7 @@ The simulator's hosts are away for less than a minute, so its seeds do not reach
 
 ## What a salvage leaves
 
-These were found by reading. The moments are refused in each.
+`KnownIssue.ARecoveryBeforeTheSalvageDropsTheSilentCopysWrites` shows the first, and the others were found by reading. The moments are refused in each.
 
 | Case | Why |
 | --- | --- |

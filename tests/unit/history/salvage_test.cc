@@ -6,6 +6,7 @@
 #include "node/journal/journal.h"
 #include "node/log/placement.h"
 #include "protocol/attachment.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -197,6 +198,22 @@ TEST(Salvage, BesideAnotherHostsLaterWritesTheyWaitUntilTheirsIsGivenUp) {
     co_await story.expect_latest(story.before, false);
     co_await estate.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
     co_await story.expect_salvaged();
+  });
+}
+
+// The host's primary lacks the unseen writes, as one that was restored from `latest` does.
+TEST(KnownIssue, ARecoveryBeforeTheSalvageDropsTheSilentCopysWrites) {
+  expect_known_issue("a saved write is lost", [](bool recovers_first) {
+    tell([&](Story& story, Estate& estate) -> Task<> {
+      co_await story.begin();
+      co_await story.report_loss();
+      if (recovers_first) co_await story.host.protect();
+      co_await estate.start_node(story.log.leader);
+      co_await sleep_for(80s);
+      if (!recovers_first) co_await story.host.protect();
+      const Bytes content = co_await estate.restore((co_await estate.state()).gaps.back().from);
+      EXPECT_TRUE(content == Bytes::copy_of(story.saved)) << "a saved write is lost";
+    });
   });
 }
 
