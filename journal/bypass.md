@@ -107,6 +107,8 @@ Only giving up 1 or 2 avoids it, and `--on-overload gap` is that choice.
 
 `models/bypass.pml` has 889,879 states with two bypasses, and finds its five planted bugs. The simulator draws bypasses in about a fifth of its seeds, but not together with meddling or wild clocks.
 It found one bug: if the host had been given up meanwhile, the gap began at a later failover, and the moments in between stayed points.
+Seed 2971 found another. A bypass at a start had no time, so its gap began no earlier than the log's last record of that host, and the dead splitter's last one arrived only when the network healed. The report now has the time of that start.
+In seed 6940 a held volume returned with an old note. The splitter took the hold for a `gap` group's leave to write alone, and its gap took back the whole downtime. It now tells the two apart.
 `tests/system/test_bypass.py` runs the real programs with nodes and etcd killed, and with the host's packets dropped.
 
 ## What a tester found

@@ -163,3 +163,8 @@ No design can record a gap in one history and not in the other, and the writes a
 ## A second model's reading
 
 The limit of a host that wrote alone and went back is accepted. The writes are on no disk, and every disk is as after a silence without writes. Only `--on-overload slow`, which makes no such writes, avoids it.
+
+## Two judges of meddling that were wrong
+
+In seed 7226 another program's write counted as saved before its sync had ended, and a power cut took it back. It now counts from the sync.
+In seed 3347 a file went back to a snapshot, the splitter read its old times, and it got a new owner while the cluster was down. The judge wanted the gap to begin at that later time, which no splitter had seen.

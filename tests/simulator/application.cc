@@ -128,7 +128,9 @@ void Application::after_start() {
   check_that_nothing_was_written();
   if (std::exchange(awaits_evident_gap_, false)) {
     const Timestamp changed = primary.take_copy().changed;
-    const bool is_dated = !meddling->state_of && changed >= meddling->at;
+    // A snapshot has an old time. A new owner dates it only if the splitter has not read that yet.
+    const bool is_dated = !meddling->state_of && changed >= meddling->at &&
+                          (!meddling->went_back || changed <= meddling->next_start);
     meddling->gap_due = is_dated ? changed : time;
     meddling->found_by = time;
   }
@@ -195,8 +197,9 @@ Task<> Application::suffer_another_program() {
               .safe_until = time - kLongestUnchecked,
               .is_hidden = trace != SimPrimary::Trace::kAlarm};
   estate_.excuses.lapses[group.name].push_back({time});
-  truth.mark_saved(truth.meddle(before, primary_content(), time), time);
-  return primary.sync();
+  const size_t version = truth.meddle(before, primary_content(), time);
+  co_await primary.sync();  // A power cut may take it back until then.
+  truth.mark_saved(version, time);
 }
 
 void Application::stop() {

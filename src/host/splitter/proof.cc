@@ -124,9 +124,10 @@ std::optional<Timestamp> Proof::changed_at(bool is_note_outdated, const VolumeVi
 
 // While no splitter runs, history has every saved write. So moments are taken back only from when the primary
 // is known to have differed, and earlier ones are suspect. But the later sessions of an outdated note may
-// have written alone, if the log had given them leave.
+// have written alone, if the log had given them leave. A hold on a volume that may bypass is no such leave.
 OutsideChange Proof::change_while_away(bool is_note_outdated, const VolumeView* view) const {
-  if (is_note_outdated && (view == nullptr || view->state.may_start_alone || view->state.vouched_until)) {
+  if (is_note_outdated && (view == nullptr || view->state.may_start_alone ||
+                           (view->state.vouched_until && !view->state.may_bypass))) {
     return {clean_.in_log, true};
   }
   // The change may be the work of a start that the log never heard of, and that the note has forgotten.

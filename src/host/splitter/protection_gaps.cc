@@ -61,6 +61,10 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
                             !note_.comparison.has_cause;
   details.forestalls_comparison =
       (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared && !details.fails_check;
+  if (heard_before_bypass)
+    details.bypassed_at =
+        note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;
+  if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   if (note_.started_alone) {
     // If an earlier process started alone, only the host's wall clock tells when. In a bypass the moments
     // before that have been served, so they stay, with a warning.
@@ -71,13 +75,12 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
                                 : Timestamp{};
     details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
     details.outside_change->after = std::min(details.outside_change->after, since);
+    // The log would go by the dead splitter's last record, which may have arrived only now.
+    if (details.bypassed_at && since != Timestamp{})
+      details.bypassed_at = std::min(*details.bypassed_at, since);
     if (goes_by_note && !details.outside_change->unseen_since)
       details.outside_change->unseen_since = heard_before_bypass;
   }
-  if (heard_before_bypass)
-    details.bypassed_at =
-        note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;
-  if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   Record record = make_record(RecordKind::kLapse, encode(details));
   record.offset = opener_.lost_by().time_since_epoch().count();
   log_->append(std::move(record));

@@ -184,6 +184,29 @@ TEST(Bypass, AVolumeThatReturnsWithoutItsSiblingMakesNoTornPoint) {
   });
 }
 
+TEST(Bypass, AHeldVolumeWhoseNoteWentBackTakesNoEarlierMomentBack) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB);
+    host.options.supersedes_until = Timestamp::max();
+    co_await host.protect();
+    auto snapshot = host.state.take_copy();
+    co_await host.volume("g/w").write(0, estate.noise(10));
+    co_await sleep_for(2s);
+    host.kill();
+    co_await sleep_for(2s);
+    const Timestamp down = co_await Estate::moment();
+    host.state.put_back(snapshot);
+    auto sibling = std::move(host.second_primary);
+    co_await host.start();
+    co_await sleep_for(5s);
+    co_await host.stop();
+    host.second_primary = std::move(sibling);
+    co_await host.protect();
+    EXPECT_EQ(co_await failure_of(estate.restore(down)), std::nullopt);
+  });
+}
+
 TEST(Bypass, StartsACrashedSplitterAndOutlastsItsNextCrash) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -216,6 +239,25 @@ TEST(Bypass, StartsACrashedSplitterAndOutlastsItsNextCrash) {
     co_await host.expect_mirrored();
     EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
     EXPECT_TRUE(co_await estate.restore(before) == content);
+  });
+}
+
+TEST(Bypass, AtAStartIsAGapThoughTheDeadSplittersLastRecordArrivesLate) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.cut_off();
+    co_await sleep_for(2s);
+    host.kill();
+    Scope starting;
+    starting.spawn(host.start());
+    EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
+    co_await starting.join();
+    co_await host.scribble(3);
+    const Timestamp inside = co_await Estate::moment();
+    estate.network.heal();
+    co_await sleep_for(20s);
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
   });
 }
 
