@@ -83,7 +83,7 @@ So a recovery from a host's death now lists its downtime as suspect. The tests a
 
 ### What is left
 
-The silence counts from when a record arrives. If only the answers are lost, records arrive until the bypass begins, so a restore within the next 2 s has no warning. One made later has. A record that was held up on its way also hides the silence before it: a test found that, when a healed network delivered a killed splitter's last record.
+The silence counts from when a record arrives. If only the answers are lost, records arrive until the bypass begins, so a restore within the next 2 s has no warning. One made later has, unless the log is lost first, as in seed 9785. A record that was held up on its way also hides the silence before it: a test found that, when a healed network delivered a killed splitter's last record.
 Each record could carry the log's last time that its host had heard, and the state could keep that. It changes a stored layout, and is not built: `KnownIssue.ABypassJustAfterAHostsLastWordHasNoWarning`.
 
 ## What no design could tell
