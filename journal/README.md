@@ -9,7 +9,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md) |
 | Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md) |
-| The bucket | [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
+| The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md) |
@@ -139,7 +139,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [retired-half-clone-is-served](bugs/retired-half-clone-is-served.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [retired-half-clone-is-served](bugs/retired-half-clone-is-served.md) | Fixed |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |

@@ -30,11 +30,14 @@ It was the simulator's fault. A node that has gone back runs on its double's dis
 `test_old_splitters_that_are_slow...[b]` failed in one run of eight. In the second attempt, the paused splitter of 0.3.0 ended without a word. Its successor logs before it ends one, and had not.
 Other labs were running, so one may have killed a process id that had been reused. That is a guess.
 
-## Mends that came too late for the whole test run
+## Ideas that are not built
 
-These were written and passed their own tests, but are not in the product:
-
-- Hollowing leaves a pack's last version for healing. Healing's own failed uploads would still use versions.
-- A recovery passes only once all of its disks are checked.
-- A fill keeps a pin while a gap may still open over its point, and `wait --filled` fails on one.
-- A `--from` that the state directory has already used releases no standby.
+- Let each write say how far its host's intents are synced, and the log's last time that it had heard. The first narrows [a recent clone](which-disk.md#what-is-left) to one batch, and the second closes [a bypass's first seconds](bypass.md#what-is-left). Both change stored layouts.
+- Tracing opens a frame again in each round in which another writer's copies lead to it (the second round opened 93 of 308 MiB in one collection).
+- The second mark repeats the whole proof that absent bases are not needed (25 s of a simulated collection of 90 s).
+- A late listing may show an earlier upload of a pack's last version, and so not prove that the later one is beside the version that is deleted (journal/upkeep.md).
+- The splitter reports a disk that was only touched, or replaced by its own copy, as differing. A second `varve recover` then needs a `rollback GROUP@latest`. Comparing first would spare that.
+- Block sums for every piece take a database's failback from 89% of a restore to 6.8%, and a standby's pass from 87% to 4.9%, for 4.4% of PostgreSQL's ratio. Copies of images are not measured: [standby.md](standby.md#the-cause-was-the-missing-sums).
+- A mirror follows a shortened retention at once, though its objects stay for the delay. Keeping its older catalogues readable would make that delay a defence.
+- A running cluster refuses a mirror whose closed spans are behind. Taking etcd back to the mirror's catalogues would spare the new cluster. A move also needs each node restarted.
+- A mirror's audit reads every pack's directory, and was run with ten groups and 336 MB at most. It does not scrub, and renews no Object Lock.
