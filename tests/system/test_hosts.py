@@ -75,6 +75,7 @@ def test_kills_and_stops_under_load_lose_nothing_and_open_no_gap(shared_lab):
 def test_a_primary_that_lied_about_a_sync_is_kept_and_the_way_back_is_named(shared_lab):
     lab, host = shared_lab, protect(shared_lab, "power")
     state = host.log.with_suffix("")
+    write(host, "power/v", b"older", 5 * MiB)
     host.stop()
     host.start()
     host.pause()
@@ -87,7 +88,7 @@ def test_a_primary_that_lied_about_a_sync_is_kept_and_the_way_back_is_named(shar
     overwrite_unnoticed(lab.primary("power/v"), bytes(4 * MiB))
     host.start()
     assert_mirrored(lab, "power")
-    assert not any(lab.primary("power/v").read_bytes())
+    assert lab.primary("power/v").read_bytes().strip(b"\0") == b"older"
     assert len(lab.group("power")["gaps"]) == 1
     lab.varve(*re.search(r"`varve (rollback \S+)`", host.log.read_text())[1].split())
     assert connect(host, "power/v").pread(len(data), 777) == data
