@@ -4,6 +4,7 @@
 #include "cli/recovery_checks.h"
 #include "history/lasting.h"
 #include "node/admin/report.h"
+#include "node/history/origins.h"
 
 namespace varve::cli {
 namespace {
@@ -128,6 +129,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (options.until_whole) co_await wait_until_whole(invocation.cluster(), options.group, deadline);
   if (options.until_protected || options.until_whole)
     time = co_await wait_until_protected(invocation.cluster(), options.group, deadline);
+  if (options.until_whole) co_await require_sound_fills(invocation.cluster(), options.group);
   if (options.until_shipped)
     time = co_await wait_until_shipped(invocation.cluster(), options.group, deadline);
   const std::string_view state = options.until_shipped ? "shipped" : "protected";

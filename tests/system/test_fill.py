@@ -403,7 +403,7 @@ def test_a_gap_that_is_found_over_a_fills_moment_is_reported(lab, has_ended):
     lab.kill(*lab.names("node"))  # So that none still has the moment open.
     lab.start_together(*lab.names("node"))
     host.start()
-    lab.wait("copy", "filled")
+    assert "in a gap" in lab.varve("wait", "copy", "--filled", "--timeout=180s", expect=4).stderr
     lab.wait("copy", "protected")
     assert lab.primary("copy/v").read_bytes() == content == image(lab, "copy@latest")
     see_to_trouble(lab, host, "found to be in a gap")
