@@ -85,6 +85,7 @@ Treating the gap as a failed check would have put the verdict in the log, but it
 
 Writing down what an act had meant showed a wrong answer that no tester had met. **Each volume resolved `latest` or `-1h` for itself**, so a clone of a running group could be of no one moment.
 With a counter written in turn to three volumes, and one of them started a second late, the clone held 1290, 1291 and 1904. The first volume's position now holds for the others.
+Splitters share no such record, so one that takes only part of a group refuses these points. That also refuses a harmless clone of one volume, which then needs the position that the refusal names.
 A volume's own `latest` is exempt: one that moves to this host next year must not go back to today.
 
 We then tried eight more acts once on the real programs, and all went right. During a fill: a start with the disk's mount missing, another point and then no options, zeroing the whole disk, a rollback, growth, and a restore over it.
@@ -99,7 +100,6 @@ so the log still had the checksum of the old disk's last written page. The start
 ## What is left
 
 - A map whose last entry has rotted looks like one that a power cut tore. If the note is older than that entry too, the fill overwrites one acknowledged write. History has it, and the comparison after the crash opens a gap and pins the moment before.
-- Each host of a clone resolves `latest` or `-1h` for itself.
 - A `filled-` pin stays until it is unpinned, if its splitter never runs again.
 - After a site's power cut, a recheck reads what each write replaces. During a fill such a write then waits for the store.
 - A clone has no point until its first copy ends.

@@ -39,6 +39,10 @@ struct PinOriginRequest {
   Timestamp asked;   // By the log of `user`, so that a request that was held up replaces no later pin.
   bool is_for_fill = false;
   bool may_be_in_gap = false;  // If it is a position.
+
+  // Set for a point that moves on: how many volumes will share this answer. It must be all that the point
+  // has.
+  std::optional<uint64_t> shared_by;
 };
 
 struct UnpinOriginRequest {

@@ -260,15 +260,23 @@ def test_a_clones_volumes_are_of_one_moment_even_if_one_starts_later(lab, point)
         counting = pool.submit(count)
         try:
             wait_until(lambda: time.monotonic() > began + 2, "that point to exist")
-            host = lab.protect("copy/a", "copy/b", holds=f"g@{point}", fill=True)
+            lab.primary("copy/c").write_bytes(b"in the way")
+            host = lab.protect("copy/a", "copy/b", "copy/c", holds=f"g@{point}", fill=True, wait=False)
+            host.client("copy/a").pread(8, 0)
             host.stop()
-            host.command.append(f"copy/c={lab.primary('copy/c')}")
+            lab.primary("copy/c").unlink()
             host.start()
             found = [int.from_bytes(host.client(f"copy/{name}").pread(8, 0), "big") for name in names]
         finally:
             is_over = True
         counting.result()
     assert max(found) - min(found) <= 2
+
+    lab.create_group("part")
+    alone = ("protect", "--state", lab.fresh_path("host"), "--listen", f"unix:{lab.sockets}/no", "--fill")
+    alone += ("--from", f"g@{point}", f"part/a={lab.fresh_path('disk')}")
+    said = lab.varve(*alone, config=lab.host_config, expect=2, timeout=60).stderr
+    lab.protect("part/a", holds=said.split("Give each `")[1].split("`")[0], fill=True)
 
 
 def test_a_used_claim_releases_no_standby(lab):

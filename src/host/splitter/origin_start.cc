@@ -104,6 +104,18 @@ bool moves_on(const Replica& replica, const PinOriginRequest& request) {
   return std::holds_alternative<Duration>(point) || (std::holds_alternative<Latest>(point) && !is_own);
 }
 
+// How many volumes of its group this splitter fills from that point.
+uint64_t count_filled_from(const Replica& replica, const std::string& point) {
+  const std::string& group = replica.name.group;
+  uint64_t count = 0;
+  for (const auto& [name, claim] : replica.host.claims) {
+    if (claim.substr(claim.find('@') + 1) != point) continue;
+    if (name == group) return replica.host.volumes_in.at(group);
+    if (name.starts_with(group + "/")) ++count;
+  }
+  return count;
+}
+
 Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest request, Duration patience) {
   const auto older = replica.host.older_fills.find(replica.name.text());
   const bool is_older = older != replica.host.older_fills.end();
@@ -120,6 +132,7 @@ Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest requ
   Origin origin;
   const auto prepare = [&](std::optional<Position> first) -> Task<Position> {
     if (first && moves_on(replica, request)) request.point = fmt::format("position:{}", first->value);
+    if (moves_on(replica, request)) request.shared_by = count_filled_from(replica, request.point);
     origin = co_await prepare_fill(replica, view, request, is_older, patience);
     co_return origin.position;
   };

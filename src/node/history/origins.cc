@@ -216,6 +216,12 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     if (volume == moment->volumes().end())
       throw Error(ErrorCode::kUsage, "{} had no volume {} then", request.group, request.volume);
     if (!is_given && volume->first != present) throw Error(not_its_own);
+    if (request.shared_by && *request.shared_by < moment->volumes().size()) {
+      throw Error(ErrorCode::kUsage,
+                  "this splitter takes only some of its volumes, and another would get another moment. Give "
+                  "each `{}@position:{}` instead",
+                  request.group, moment->position().value);
+    }
     origin.volume = volume->first;
     origin.size = volume->second.size;
     origin.position = moment->position();
