@@ -23,9 +23,9 @@ from lab.harness.postgres import postgres
 COUNT = "select count(*) from pgbench_history"
 
 
-def protect(lab: Lab, group: str, fill: bool) -> list[NbdServer]:
+def protect(lab: Lab, group: str, fill: bool, point: str = "pg@latest") -> list[NbdServer]:
     def start(name: str) -> NbdServer:
-        return lab.protect(f"{group}/{name}", holds="pg@latest", fill=fill, wait=False)
+        return lab.protect(f"{group}/{name}", holds=point, fill=fill, wait=False)
 
     with ThreadPoolExecutor() as pool:
         return list(pool.map(start, VOLUMES))
@@ -33,8 +33,9 @@ def protect(lab: Lab, group: str, fill: bool) -> list[NbdServer]:
 
 def clone(lab: Lab, score: Scorecard) -> None:
     lab.create_group("copy")
+    lab.bookmark("pg", "cloned")
     before, start = lab.status()["store"]["stored_bytes"], time.monotonic()
-    hosts = protect(lab, "copy", fill=True)
+    hosts = protect(lab, "copy", fill=True, point="pg@cloned")
     hosts[0].client("copy/data").pwrite(b"first", 0)
     score.add("a clone: its first write is saved after", time.monotonic() - start, "s")
     lab.wait("copy", "filled", PATIENCE)

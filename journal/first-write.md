@@ -72,7 +72,7 @@ So most of it is the comparison itself, which reads the data of a partly overwri
 | The guess | How it failed | The rule now |
 | --- | --- | --- |
 | A half-filled disk is known by its identity in the log, by the note of another disk, or by a pin | Each can be retired, emptied or unpinned, and none follows a copy | [The disk says so itself](bugs/retired-half-clone-is-served.md) |
-| With `--fill` given, a changed disk whose sampled pages are zeros has been emptied | A sparse file that was touched was refused. Without the option, an emptied one was served | A changed disk with no data at all is another disk, whatever the options. Like any other it must hold `latest`. The search ends at the first data |
+| With `--fill` given, a changed disk whose sampled pages are zeros has been emptied | A sparse file that was touched was refused. Without the option, an emptied one was served | Once `--from` has spoken of a disk, it is another disk if it has changed and has no data at all, whatever the options. It must then hold `latest`. Applied to every primary, that broke a step of 0.3.0: start on a wiped one, and roll back |
 | A volume was added later if another's note has the same `--from` | A clone's claim names its volume, so no two are the same | The state directory records which volumes the act named |
 | A protected volume's history has every write | The log knows nothing of an unreported bypass | The refusal always says to keep the disk |
 | A point that is in no gap when its fill ends never will be | A stopped source reports an outside write at its next start | The pin lasts as long as a lapse can reach back, by the bounds that `lapse()` uses |
