@@ -154,11 +154,90 @@ The 32 CPUs waited for the host for 174 s in the first old turn, 2 s in the new 
 \* Against QEMU's runs in the two old turns.
 
 Commits gained about 30% on the calmer old run, and pgbench 1%. The shares rose more, since qemu-nbd was slower in the new turn. Unflushed writes and the splitter's CPU are worse than in both old runs.
-**The p99 of 1.5 s is unexplained.** The CPUs were calm, so it is a regression or a stall of the host's disk. The intents' sync is the first suspect: time `e919b744` against `d58f8a2c`.
-pgbench on QEMU's splitter failed at a mount, and nobody has looked for the cause.
+[The next section](#what-the-slowest-1-wait-for) looks into the p99 of 1.5 s.
+pgbench on QEMU's splitter failed because its logs had sectors of 4 KiB, and `mkfs` writes less. That job now gives them 512 bytes, and has not been timed.
 
     P="/usr/bin/python3 -m bench.peers --rounds 1 --effort auto"    # `qemu` in the old turns only
     $P --subjects varve qemu-nbd qemu --jobs commit8k commit8k-eight --megabytes 800       # 72 s
     $P --subjects varve qemu-nbd qemu --jobs pgbench-eight --seconds 10 --megabytes 1600   # 60 s
     /usr/bin/python3 -m bench.sustained --rate 600 --nodes 6 --groups 12 --hosts 16 --threads 8 --seconds 20 --volume-size 32   # 130 s
     $P --subjects varve qemu --jobs zipf8k seq256k                                         # 105 s
+
+## What the slowest 1% wait for
+
+The commit "Time each stage of a write, with switches to try" has timers, switches and `bench.probe`, and the next one removes them. They were measured on `3c9451b1`, on three fresh machines of 32 cores,
+under the load of 600 MB/s above. Primaries and the store were in memory, **so the durable primary is no suspect there.** Journals, caches, etcd and the hosts' state directories shared one disk. Only the lumpy runs were restored.
+**No change below gained enough to be kept, so the tail is not mended.**
+
+### Seconds: the disk slows down, and the busiest volume falls behind
+
+| p50 / p99, ms | A calm run, 12 s | A bad run, 32 s | All files in memory, 12 s |
+| --- | --- | --- | --- |
+| One synced write of a journal | 1.9 / 6.3 | 1.9 / **42** | 0.23 / 2.2 |
+| From joining the journal's queue until synced | 2.7 / 7.5 | 4.5 / **200** | 0.39 / 4.5 |
+| How late a node's loop comes to a timer | 0.14 / 1.3 | 0.14 / 4.5 | 0.2 / 2.7 |
+| From the splitter until saved | 3.8 / 11 | 6.3 / **240** | 1.9 / 13 |
+| A wait for an intent after that, in at most one batch of nine | 0.56 / 3.2 | 0.66 / 6.3 | 0.33 / 7.5 |
+| Waking the primary's thread | 0.05 / 0.47 | 0.06 / 0.79 | 0.06 / 0.79 |
+| The primary | 0.03 / 0.33 | 0.04 / 0.66 | 0.03 / 0.39 |
+| From when the write was due | 4.4 / 12.5 | 9.4 / **6,260** | 2.5 / 20 |
+| CPU seconds lost to other tenants | 1 | 24 | 10 |
+
+In the bad run each second's p99 was 8 to 22 ms from the 2nd to the 14th. It then rose to 6.8 s within seven seconds, and fell for eleven. The disk averaged 561 MB/s, where calm runs give it 700.
+The busiest volume makes about 4,500 writes a second, with at most 128 in flight. So it falls behind whenever a write takes over 28 ms, and that is how waits of 200 ms become a p99 of seconds.
+
+The first suspect was wrong: in turns without intents, a journal's write had the same p99 of 42 ms. So it had with the caches nearly stopped.
+Why the disk slows cannot be seen from inside the machine. Our guess is its host's write-back. It happened in two of the three runs of 20 s or more (p99 204, 6,260 and 13 ms, the last with early reuse of segments), and in none of five of 12 s.
+A run of 8 s under `perf record` also stalled for a second, as the profiler ended. In one run of `6edc5e47` (3.3 / 18 ms), the disk's requests took three to seven times as long for the last four seconds, with no backlog.
+These runs are too few to say whether 0.4.0 brings the slowing on, or only has less room for it.
+
+### Milliseconds: the disk has two thirds more requests than under 0.3.0
+
+It gets 47,000 a second, and got 28,000. Intents are nearly all of the difference. Few writes wait for one, but every journal's write queues behind them.
+Settings took turns of 0.5 s in three calm runs. The p99 is that of the median turn. In a fourth run, which lost 32 CPU seconds, it was 22 as it is, 18 without intents and 28 to 32 for the others.
+
+| Each by itself | p50, ms | p99, ms | Thousand requests a second |
+| --- | --- | --- | --- |
+| As it is | 4.9, 5.0, 4.7 | 11.0, 9.7, 9.9 | 50 to 51 |
+| No intents. It breaks a promise, and bounds what any cheaper form could gain | 3.7, 3.5, 3.2 | 10.1, 8.8, 8.8 | 30 to 34 |
+| One list of intents for each round trip, unless a write waits. Three times as many then do | 4.9, 4.7, 4.4 | 12.2, 10.1, 8.5 | 44 to 48 |
+| The caches rest ten times as long | 4.4, 4.2, 4.8 | 9.8, 10.0, 10.4 | 49 to 51 |
+| The caches write 64 KiB at a time | 5.3, 4.8, 4.9 | 10.5, 9.8, 10.9 | 48 to 52 |
+
+Reusing a segment as soon as it is released gave 4.7 / 12.7 over one whole run, like the calm runs without it.
+
+**The roofline.** Six bare writers of 64 KiB (`fio --direct=1 --sync=dsync --iodepth=2`) got 628 MB/s on fresh blocks, with 1.1 / 5.0 ms, and 772 MB/s on used ones, with 0.5 / 4.5.
+A write waits for two such syncs, so this disk allows no p99 of 5 ms at this load. With no disk at all, the best seconds had 6 to 7 ms.
+Three nodes at 150 MB/s, lumpy, had a p99 of 6.7 and 7.1 ms in runs of 15 s, with the shared pages below.
+
+### The first second
+
+Its p99 was 34 to 89 ms in every run, also in memory and with 0.3.0. The time passes before a write is saved, and mostly outside the journal. **The cause is not found.** Two guesses were wrong:
+
+| Guess | Tried | The first second's p99, ms |
+| --- | --- | --- |
+| Each direct write borrows a huge page, and a first touch holds the loop for 0.3 to 42 ms | Writes share pages. That saves most of a run's 100 touches | 50 and 42, from 48 and 43 |
+| New links make the kernel double a node's table of descriptors, which takes a small program with threads 21 to 24 ms | Reserving 32,768 at the start. But the table stayed at 256 without it, so only larger nodes can meet this | 61, 53 and 47, from 89, 58 and 41 |
+
+Untried: the links for large frames are opened only once the first such frame comes.
+
+### Writes without a flush, and the splitter's CPU
+
+Here the primary shares the disk. Three turns of 0.7 s each, in MB/s:
+
+| | `zipf8k` | `seq256k`, while the disk stalled now and then |
+| --- | --- | --- |
+| `6edc5e47`, a minute later | 283, 276, 257 | 505, 477, 530 |
+| As it is | 178, 125, 123 | 379, 134, 179 |
+| No intents | 191, 141, 126 | 215, 137, 400 |
+| Intents after a delay that shrinks whenever a write waits | 144, 110, 133 | 358, 180, 330 |
+| One batch on the primary at a time | 145, 129, 133 | 191, 68, 318 |
+| Two | 177, 128, 139 | 202, 190, 219 |
+| The primary written directly, and not synced | 164, 144, 142 | 255, 199, 434 |
+| The primary in the page cache, as in 0.3.0 | 209, 199, 214 | 456, 170, 453 |
+
+So the durable primary is about half of the small writes' loss, and intents alone under a tenth. The rest is not accounted for. The last two rows break [the rule for primaries](never-roll-forward.md).
+Unprotected qemu-nbd, which syncs nothing in these jobs, gave 519 to 630 and 660 to 952 on another of the machines.
+
+At 600 MB/s a splitter takes 9.5 to 10 s/GB in calm runs, and took 8.3. Of 9.9, the loop has 6.7, the primary's threads 2.5 and large frames 0.7.
+In a profile, switching tasks and the kernel's locks have 26%, LZ4 8% and copies 8%. No function of Varve's has 0.4%. With 1.9 switches for each write, 4 s/GB would need writes to wait for each other.

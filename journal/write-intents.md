@@ -69,5 +69,5 @@ Later, with the reservation, in a quieter spell, and 24 or 30 turns of 100 ms:
 | Eight, scattered | 4,137 | 3,827 | 5,021 and 4,560 |
 | Twelve volumes | 2,747, with a median of 2.0 ms | 2,606, and 2.3 ms | |
 
-A state directory that syncs more slowly than the journals now sets the pace of scattered writes. Not measured: a quiet machine, and the slowest 1% at 600 MB/s.
+A state directory that syncs more slowly than the journals now sets the pace of scattered writes. On a disk that the journals share, intents add [about 1.4 ms at 600 MB/s](commit-roofline.md#what-the-slowest-1-wait-for).
 It adds about 190 lines.
