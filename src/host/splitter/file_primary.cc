@@ -19,6 +19,7 @@
 #include "base/runtime/thread_pool.h"
 #include "host/splitter/durable_editor.h"
 #include "host/splitter/tracer.h"
+#include "base/util/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -95,7 +96,11 @@ class OpenPrimary : public nbd::Source {
   }
 
   void apply(const EditBatch& batch) {
-    editor_.make(batch.edits, size_);
+    {
+      const trial::Timed timed(6);
+      editor_.make(batch.edits, size_);
+    }
+    const trial::Timed timed(7);
     batch.line->note_durable(batch.place);
   }
 
@@ -230,7 +235,8 @@ class ThreadedPrimary : public FilePrimary {
   Task<> apply(EditBatch batch) override {
     Poller* poller = Poller::of_this_thread();
     const bool polls = poller != nullptr && poller->polls(now());
-    return on_worker([batch = std::move(batch), counted = edits_, polls](OpenPrimary& open) {
+    return on_worker([batch = std::move(batch), counted = edits_, polls, at = trial::clock()](OpenPrimary& open) {
+      trial::note(5, trial::clock() - at);
       open.apply(batch);
       if (polls) ThreadPool::linger(kPollFor);
     });
