@@ -1,11 +1,8 @@
-#include <fcntl.h>
-#include <unistd.h>
 #include "node/wiring/node.h"
 
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
-#include "base/io/descriptor.h"
 #include "base/io/kept_program.h"
 #include "base/io/local_disk.h"
 #include "base/io/paced_disk.h"
@@ -23,15 +20,6 @@
 namespace varve::cli {
 namespace {
 
-// Whenever the kernel doubles the table of descriptors of a process with threads, the thread that asked waits
-// some 20 ms. That would be the loop, just as load opens links and segments. See journal/tail-latency.md.
-void reserve_descriptors() {
-  constexpr int64_t kReserved = 32'768;
-  const Descriptor any("/", O_PATH);
-  const auto last = static_cast<int>(std::min<int64_t>(::sysconf(_SC_OPEN_MAX), kReserved) - 1);
-  if (const int copy = ::fcntl(any.number(), F_DUPFD_CLOEXEC, last); copy >= 0) ::close(copy);
-}
-
 // With fewer, a batch's bases would not fit in the reducer's cache.
 constexpr uint64_t kBatchesInCache = 6;
 constexpr uint64_t kSmallestBatch = 16 * kMiB;
@@ -48,7 +36,6 @@ uint64_t cache_size_for_this_machine(const NodeConfig& node) {
 }
 
 Task<> serve(Invocation& invocation) {
-  if (!std::getenv("TRIAL_NO")) reserve_descriptors();
   const Config& config = invocation.config();
   require_node(config);
   invocation.loop().compute_in_spare_time();

@@ -1,7 +1,6 @@
 #include "base/io/aligned.h"
 
 #include "base/io/pages.h"
-#include "base/util/trial.h"
 
 namespace varve {
 
@@ -9,21 +8,6 @@ namespace varve {
 Bytes aligned_copy(const Chain& content) {
   static PageStack stack;
   const size_t size = size_of(content);
-  if (trial::setting(6) && size <= kHugePage) {
-    static std::mutex mutex;
-    static Buffer rest = [] {
-      const Buffer next = stack.borrow();
-      return stack.borrow();
-    }();
-    const size_t whole = (size + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
-    std::unique_lock lock(mutex);
-    if (rest.size() < whole) rest = stack.borrow();
-    Buffer part = rest.cut_front(whole);
-    lock.unlock();
-    uint8_t* to = part.data();
-    for (const Bytes& piece : content) to = copy_bytes(piece, to);
-    return part.share(0, size);
-  }
   Buffer memory = size <= kHugePage ? stack.borrow() : allocate_pages(size);
   uint8_t* out = memory.data();
   for (const Bytes& piece : content) out = copy_bytes(piece, out);

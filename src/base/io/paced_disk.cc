@@ -1,7 +1,6 @@
 #include "base/io/paced_disk.h"
 
 #include "base/runtime/runtime.h"
-#include "base/util/trial.h"
 
 namespace varve {
 namespace {
@@ -22,12 +21,11 @@ class PacedFile : public File {
   Task<> write_synced(uint64_t offset, Chain content) override {
     for (Bytes rest : content) {
       while (!rest.empty()) {
-        const Bytes piece = rest.slice(0, std::min(rest.size(), kPiece >> trial::setting(5)));
+        const Bytes piece = rest.slice(0, std::min(rest.size(), kPiece));
         const auto turn = co_await writing_.acquire();
         const Instant began = now();
         co_await file_->write_synced(offset, {piece});
-        trial::note(12, now() - began);
-        co_await sleep_for((now() - began) * (1 + trial::setting(1)));
+        co_await sleep_for(now() - began);
         offset += piece.size();
         rest = rest.slice(piece.size());
       }

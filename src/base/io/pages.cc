@@ -1,7 +1,6 @@
 #include "base/io/pages.h"
 
 #include <sys/mman.h>
-#include "base/util/trial.h"
 
 namespace varve {
 namespace {
@@ -29,7 +28,6 @@ Buffer PageStack::take() {
     kept_.pop_back();
     return page;
   }
-  const trial::Timed timed(this == &for_shipping() ? 15 : 14);
   Buffer page = allocate_pages(kHugePage);
   for (size_t at = 0; at < kHugePage; at += kSmallPage) page.data()[at] = 0;
   return page;

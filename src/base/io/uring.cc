@@ -4,7 +4,6 @@
 
 #include "base/runtime/event_loop.h"
 #include "base/util/error.h"
-#include "base/util/trial.h"
 
 namespace varve {
 
@@ -40,7 +39,6 @@ Task<> Uring::write(std::shared_ptr<Descriptor> file, uint64_t offset, Bytes con
   io_uring_sqe* request = io_uring_get_sqe(&uring_);
   io_uring_prep_write(request, write.file->number(), write.content.data(), write.content.size(), offset);
   io_uring_sqe_set_data(request, &write);
-  const trial::Timed timed(13);
   int submitted = 0;
   do {
     submitted = io_uring_submit(&uring_);

@@ -6,21 +6,15 @@
 #include "base/io/aligned.h"
 #include "base/io/direct_writes.h"
 #include "base/io/zeroing.h"
-#include "base/util/trial.h"
 
 namespace varve::splitter {
 
 void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& size) {
-  if (trial::setting(4) == 2) {
-    const std::lock_guard lock(alone_);
-    set_direct(false);
-    return make_through_cache(edits, size);
-  }
   if (std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this))) {
     const std::shared_lock lock(alone_);
     if (set_direct(true)) {
       write_directly(edits);
-      if (trial::setting(4) == 0) sync_with(::fdatasync);
+      sync_with(::fdatasync);
       return;
     }
   }

@@ -19,7 +19,6 @@
 #include "base/runtime/thread_pool.h"
 #include "host/splitter/durable_editor.h"
 #include "host/splitter/tracer.h"
-#include "base/util/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -96,11 +95,7 @@ class OpenPrimary : public nbd::Source {
   }
 
   void apply(const EditBatch& batch) {
-    {
-      const trial::Timed timed(6);
-      editor_.make(batch.edits, size_);
-    }
-    const trial::Timed timed(7);
+    editor_.make(batch.edits, size_);
     batch.line->note_durable(batch.place);
   }
 
@@ -235,8 +230,7 @@ class ThreadedPrimary : public FilePrimary {
   Task<> apply(EditBatch batch) override {
     Poller* poller = Poller::of_this_thread();
     const bool polls = poller != nullptr && poller->polls(now());
-    return on_worker([batch = std::move(batch), counted = edits_, polls, at = trial::clock()](OpenPrimary& open) {
-      trial::note(5, trial::clock() - at);
+    return on_worker([batch = std::move(batch), counted = edits_, polls](OpenPrimary& open) {
       open.apply(batch);
       if (polls) ThreadPool::linger(kPollFor);
     });

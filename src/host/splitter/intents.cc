@@ -1,10 +1,7 @@
 #include "host/splitter/intents.h"
 
-#include <map>
-
 #include "base/util/range_set.h"
 #include "host/splitter/slot.h"
-#include "base/util/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -23,13 +20,6 @@ constexpr WriteId kAnyWrite{UINT64_MAX};
 
 // A start waits while it sends these, and a trim that never reached the primary may cover all of it.
 constexpr uint64_t kMostFollowed = 16 * kMiB;
-
-struct Pace {
-  Instant oldest, probe_at;
-  uint64_t probe = 0, wanted = 0;
-  Duration trip{}, sync{};
-};
-std::map<const void*, Pace> paces;
 
 }  // namespace
 
@@ -76,7 +66,6 @@ uint64_t Intents::add(WriteId write, Range range) {
   const bool goes_on = range.offset >= newest_.offset && range.offset <= newest_.end();
   run_ = goes_on ? run_ + 1 : 0;
   newest_ = range;
-  if (trial::setting(0) == 1) return tried_ = ++added_;
   if (tried_ == added_ && range.within(reserved_) == range) return tried_ = ++added_;
   changed_.notify();
   return ++added_;
@@ -88,10 +77,6 @@ void Intents::note_acknowledged(WriteId write) {
 }
 
 Task<> Intents::wait_for(uint64_t number) {
-  const trial::Timed timed(3);
-  paces[this].wanted = number;
-  paces[this].trip = paces[this].trip * 3 / 4;
-  changed_.notify();
   for (const Instant end = now() + kPatience; is_due(number) && now() < end;)
     co_await changed_.wait_for(end - now());
   is_hanging_ = is_hanging_ || is_due(number);
@@ -100,29 +85,18 @@ Task<> Intents::wait_for(uint64_t number) {
 Task<> Intents::keep_syncing() {
   static const Bytes zeros{std::vector<uint8_t>(kSlotSize)};
   while (true) {
-    if (Pace& pace = paces[this]; trial::setting(0) == 2 && added_ > tried_) {
-      for (const Instant end = now() + pace.trip; pace.trip > 300us && pace.wanted <= tried_ && now() < end;)
-        co_await changed_.wait_for(end - now());
-      pace.trip = std::min<Duration>(pace.trip + 50us, 20ms);
-    }
     const auto listed = writes_.all().first(std::min(writes_.size(), kMostWrites));
     const uint64_t last = added_ - (writes_.size() - listed.size());
     if (last <= tried_) {
       co_await changed_.wait();
       continue;
     }
-    if (Pace& pace = paces[this]; trial::setting(0) == 3 && pace.wanted <= tried_ && pace.probe > added_ - writes_.size()) {
-      co_await changed_.wait();
-      continue;
-    }
-    paces[this].probe = tried_ + 1;
     IntentList list{session_, acknowledged_, {listed.begin(), listed.end()}};
     reserved_ = run_ >= kLeastRun ? Range{newest_.offset, kReserved} : Range{};
     if (!reserved_.empty()) list.writes.push_back({kAnyWrite, reserved_});
     const Bytes slot = fill_slot(kIntents, list);
     Chain pages{slot, zeros.slice(0, -slot.size() % kSlotSize)};
     try {
-      const trial::Timed timed(4);
       co_await file_->write_synced(next_slot_, std::move(pages));
       next_slot_ = kRoom - next_slot_;
     } catch (const Error&) {  // The tally's sync reports it.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/runtime/poller.h"
-#include "base/util/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -195,12 +194,8 @@ bool WritePath::is_ready(const Change& change) const {
 }
 
 Task<> WritePath::relay(Attachment& log) {
-  for (WriteId seen;;) {
+  while (true) {
     co_await log.changed().wait();
-    for (const Change& change : queue_.all()) {
-      if (change.write > seen && change.write <= log.progress().saved) trial::note(0, now() - change.arrived);
-    }
-    seen = log.progress().saved;
     ready_.notify();
   }
 }
@@ -224,7 +219,7 @@ Task<> WritePath::keep_applying() {
 }
 
 size_t WritePath::size_of_next_batch() const {
-  if (flights_.size() >= (trial::setting(3) ? size_t(trial::setting(3)) : kMostBatches)) return 0;
+  if (flights_.size() >= kMostBatches) return 0;
   const auto flying = queue_.all().first(flying_);
   size_t count = 0;
   for (size_t bytes = 0; const Change& change : queue_.all().subspan(flying_)) {
@@ -277,7 +272,6 @@ void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
   std::vector<nbd::Ticket> tickets;
   for (Change& change : changes) {
     flight.edits.push_back(change.edit);
-    trial::note(1, now() - change.arrived);
     if (!change.awaits_end) tickets.push_back(std::move(change.ticket));
   }
   flying_ += count;
@@ -331,7 +325,6 @@ void WritePath::end_batch(const std::optional<Error>& error) {
   }
   if (period_begins_at_ && ended_ + count >= period_begins_after_)
     applied_ = *std::exchange(period_begins_at_, {});
-  for (const Change& change : queue_.all().first(count)) trial::note(2, now() - change.arrived);
   note_applied(queue_.all().first(count), !error);
   std::vector<nbd::Ticket> tickets = line_->leave(flight.place);
   for (size_t i = 0; i < count; ++i) tickets.push_back(queue_.take_front().ticket);

@@ -11,7 +11,6 @@
 #include "node/journal/entry_queue.h"
 #include "node/journal/segment_pool.h"
 #include "node/journal/stream_map.h"
-#include "base/util/trial.h"
 
 namespace varve::journal {
 namespace {
@@ -45,13 +44,6 @@ class DiskJournal : public Journal {
     tasks_.spawn(until_failure(pool_.maintain()));
     tasks_.spawn(until_failure(write_queued()));
     tasks_.spawn(compactor_.run());
-    if (std::getenv("TRIAL_CELLS")) tasks_.spawn([]() -> Task<> {
-      while (true) {
-        const auto began = trial::clock();
-        co_await sleep_for(10ms);
-        trial::note(11, trial::clock() - began - 10ms);
-      }
-    });
   }
 
   Task<> append(StreamId stream, std::vector<Record> records, Room room) override {
@@ -236,7 +228,7 @@ class DiskJournal : public Journal {
     if (writing_.size() >= kMaxBatchesInFlight) return false;
     if (queue_.has_large() && large_bytes_writing() < kLargeBytesInFlight) return true;
     const size_t small_batches = std::ranges::count(writing_, 0, &Batch::large_bytes);
-    return queue_.small_bytes() >= (small_batches < (trial::setting(2) ? size_t(trial::setting(2)) : kSmallBatchesInFlight) ? 1 : kSmallBatchSize);
+    return queue_.small_bytes() >= (small_batches < kSmallBatchesInFlight ? 1 : kSmallBatchSize);
   }
 
   uint64_t large_bytes_writing() const {
@@ -248,7 +240,6 @@ class DiskJournal : public Journal {
   uint64_t room() const { return head_->file().size() - head_end_; }
 
   Task<> make_room(uint64_t needed) {
-    const trial::Timed timed(10);
     while (!writing_.empty()) co_await work_.wait();
     if (head_ && room() <= pool_.segment_size() / kWastedPart) seal_head();
     if (!head_) head_ = co_await pool_.take_empty();
@@ -284,7 +275,6 @@ class DiskJournal : public Journal {
     Chain batch = build_batch(head_->info().salt, offset, synced_, entries);
     co_await pool_.primer().give_way(*head_, offset, size_of(batch));
     const Instant began = now();
-    const trial::Timed timed(8);
     co_await head_->file().write_synced(offset, std::move(batch));
     longest_write_ = std::max(longest_write_, now() - began);
   }
@@ -306,7 +296,6 @@ class DiskJournal : public Journal {
       head_->add(entry.label, {static_cast<uint32_t>(offset), static_cast<uint32_t>(entry.size())});
       if (!entry.is_trimmed)
         map_.add({stream, position, position, is_snapshot ? position : Position{}}, head_);
-      trial::note(9, now() - entry.queued);
       offset += entry.size();
     }
     entries_synced_ = batch.through;

@@ -6,7 +6,6 @@
 #include <bit>
 
 #include "base/runtime/scope.h"
-#include "base/util/trial.h"
 
 namespace varve::journal {
 namespace {
@@ -220,7 +219,7 @@ Task<> SegmentPool::maintain() {
     if (ceiling_ && now() > ceiling_expires_) ceiling_.reset();
     co_await release_unpinned();
     // Tables and manifests take room too, so released segments give way before the last one is allocated.
-    if (spare_ == nullptr && free_.empty() && (trial::setting(7) || allocated() + 2 * segment_size_ > capacity_)) reclaim();
+    if (spare_ == nullptr && free_.empty() && allocated() + 2 * segment_size_ > capacity_) reclaim();
     const bool may_grow = allocated() + segment_size_ <= capacity_;
     if (spare_ == nullptr && (!free_.empty() || may_grow || reclaim() || writer_waits_)) {
       if (!co_await found_room_for_spare()) note_full_disk();
