@@ -155,7 +155,7 @@ The 32 CPUs waited for the host for 174 s in the first old turn, 2 s in the new 
 
 Commits gained about 30% on the calmer old run, and pgbench 1%. The shares rose more, since qemu-nbd was slower in the new turn. Unflushed writes and the splitter's CPU are worse than in both old runs.
 [The next section](#what-the-slowest-1-wait-for) looks into the p99 of 1.5 s.
-pgbench on QEMU's splitter failed because its logs had sectors of 4 KiB, and `mkfs` writes less. That job now gives them 512 bytes, and has not been timed.
+pgbench on QEMU's splitter fails before the mount: `mkfs.ext4` gets "Invalid argument" as it writes out. Giving QEMU's logs sectors of 512 bytes did not help.
 
     P="/usr/bin/python3 -m bench.peers --rounds 1 --effort auto"    # `qemu` in the old turns only
     $P --subjects varve qemu-nbd qemu --jobs commit8k commit8k-eight --megabytes 800       # 72 s
@@ -183,7 +183,7 @@ under the load of 600 MB/s above. Primaries and the store were in memory, **so t
 | From when the write was due | 4.4 / 12.5 | 9.4 / **6,260** | 2.5 / 20 |
 | CPU seconds lost to other tenants | 1 | 24 | 10 |
 
-In the bad run each second's p99 was 8 to 22 ms from the 2nd to the 14th. It then rose to 6.8 s within seven seconds, and fell for eleven. The disk averaged 561 MB/s, where calm runs give it 700.
+The first two runs went through switches like those below. In the bad run each second's p99 was 8 to 22 ms from the 2nd to the 14th. It then rose to 6.8 s within seven seconds, and fell for eleven. The disk averaged 561 MB/s, where calm runs give it 700.
 The busiest volume makes about 4,500 writes a second, with at most 128 in flight. So it falls behind whenever a write takes over 28 ms, and that is how waits of 200 ms become a p99 of seconds.
 
 The first suspect was wrong: in turns without intents, a journal's write had the same p99 of 42 ms. So it had with the caches nearly stopped.
