@@ -45,7 +45,7 @@ const Registration kAttach([](CLI::App& varve) {
   command.add_option("--connect", options.server, "Where the splitter listens")
       ->type_name("unix:PATH")
       ->capture_default_str();
-  add_examples(command, {"varve attach orders/data --connect unix:/run/varve.sock"});
+  add_examples(command, {"varve attach orders/data --connect unix:/run/varve/nbd.sock"});
 });
 
 }  // namespace

@@ -59,7 +59,7 @@ const Registration kBypass([](CLI::App& varve) {
       ->type_name("DIR")
       ->required();
   command.add_flag("--yes", options.yes, "Don't ask first");
-  add_examples(command, {"varve bypass --state /var/lib/varve/host"});
+  add_examples(command, {"varve bypass --state /var/lib/varve/splitter"});
 });
 
 }  // namespace

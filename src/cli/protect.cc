@@ -159,11 +159,11 @@ const Registration kProtect([](CLI::App& varve) {
                    "Take over from the splitter that runs on this state directory, with its connections");
   command.add_option("VOLUMES", options.volumes, "Each a file or block device, as GROUP/VOLUME=PATH")
       ->required();
-  add_examples(command, {"varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+  add_examples(command, {"varve protect --state /var/lib/varve/splitter --listen unix:/run/varve/nbd.sock "
                          "orders/data=/dev/vg0/data orders/wal=/srv/wal.img",
-                         "varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+                         "varve protect --state /var/lib/varve/splitter --listen unix:/run/varve/nbd.sock "
                          "--from orders@before-upgrade orders/data=/srv/restored/data.img",
-                         "varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+                         "varve protect --state /var/lib/varve/splitter --listen unix:/run/varve/nbd.sock "
                          "--from orders@latest --fill orders/data=/srv/new/data.img"});
 });
 

@@ -239,6 +239,15 @@ def test_the_socket_is_private_and_never_taken_from_anyone(shared_lab, host, fol
     connect(host.uri("g/a")).flush()
 
 
+def test_the_sockets_folder_is_made_if_it_is_missing(shared_lab):
+    shared_lab.create_group("unserviced")
+    path = shared_lab.sockets / "run/nbd"
+    words = protect_at(shared_lab, "unserviced/v", f"unix:{path}")
+    with shared_lab.start_varve(*words, "--config", shared_lab.host_config) as splitter:
+        wait_until(lambda: "serving" in splitter.log.read_text() or not splitter.running(), "its start")
+        connect(f"nbd+unix:///unserviced/v?socket={path}").flush()
+
+
 @pytest.mark.parametrize(
     "listen", ["0.0.0.0:10809", "unix:", "10809", "127.0.0.1:99999", "unix:/" + "x" * 200]
 )

@@ -87,7 +87,11 @@ Acceptor::Acceptor(const ServerOptions& options)
   try {
     listening_.open(endpoint.protocol());
     listening_.set_option(asio::socket_base::reuse_address(true));
-    if (!path_.empty()) ::unlink(path_.c_str());
+    if (!path_.empty()) {
+      // The commands that a restore prints name /run/varve, which systemd makes only for the service.
+      ::mkdir(std::filesystem::path(path_).parent_path().c_str(), 0755);
+      ::unlink(path_.c_str());
+    }
     listening_.bind(endpoint);
     // Nobody can connect before listen(), so the mode is set in time.
     if (!path_.empty() && ::chmod(path_.c_str(), S_IRUSR | S_IWUSR) != 0) throw_errno(path_);
