@@ -76,15 +76,13 @@ Task<std::vector<Waiting>> find_waiting_groups(ClusterClient& cluster, const Opt
 }
 
 std::string describe_risk(const std::vector<Waiting>& groups) {
-  std::string text = "These moments will become restorable, marked as unproven:\n";
+  std::string text = "These moments will become restorable with a warning, since their logs are unproven:\n";
   for (const Waiting& each : groups)
     text += fmt::format("  {}, after {}\n", each.group, format_time(each.proven_until));
   return text +
          "They have every write that the journals kept. If all the copies came back on old disks, or a host "
-         "went "
-         "on alone, they lack writes that were acknowledged, and the volumes of a group may disagree. Only "
-         "the "
-         "host can tell, so start its splitter instead if you can.";
+         "went on alone, they lack writes that were acknowledged, and the volumes of a group may disagree. "
+         "Only the host can tell, so start its splitter instead if you can.";
 }
 
 // Returns the group's newest point, once the store has it too.
@@ -148,7 +146,7 @@ Task<> run(Invocation& invocation, const Options& options) {
 
 const Registration kGiveUp([](CLI::App& varve) {
   auto [command, options] = add_command(
-      varve, "give-up", "Stop waiting for a lost host to vouch, and accept unproven moments", run);
+      varve, "give-up", "Stop waiting for a lost host, so that later moments restore with a warning", run);
   command.add_option("HOST", options.hosts, "The name in the host's certificate; may be repeated")
       ->required();
   command.add_option("--group", options.group, "Only in this group");

@@ -43,9 +43,9 @@ const std::string kPointHelp =
 void add_reading_options(CLI::App& command, ReadingOptions& options) {
   add_kit_option(command, options.kit);
   command
-      .add_option(
-          "--give-up", options.given_up,
-          "With --from-store: accept unproven moments that this host has not vouched for; may be repeated")
+      .add_option("--give-up", options.given_up,
+                  "With --from-store: accept the moments that wait for this lost host, with a warning; may "
+                  "be repeated")
       ->type_name("HOST")
       ->allow_extra_args(false)
       ->needs("--from-store");

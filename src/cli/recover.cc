@@ -526,7 +526,7 @@ const Registration kRecover([](CLI::App& varve) {
       ->type_name("DIR");
   command
       .add_option("--give-up", options.reading.given_up,
-                  "Accept unproven moments that this host has not vouched for; may be repeated")
+                  "Accept the moments that wait for this lost host, with a warning; may be repeated")
       ->type_name("HOST")
       ->allow_extra_args(false);
   add_size(command, "--cache", options.reading.cache, "Memory for what has been fetched");

@@ -20,7 +20,8 @@ std::string format_outlook(const GroupReport& group, const ClusterReport& cluste
 }
 
 // The newest few.
-void add_ranges(Table& rows, std::string title, const auto& ranges, bool is_complete = true) {
+void add_ranges(Table& rows, std::string title, const auto& ranges, bool is_complete = true,
+                std::string_view cause = {}) {
   constexpr size_t kMostShown = 8;
   const size_t hidden = ranges.size() - std::min(ranges.size(), kMostShown);
   if (ranges.empty()) rows.push_back({title, is_complete ? "none" : "unknown"});
@@ -31,6 +32,7 @@ void add_ranges(Table& rows, std::string title, const auto& ranges, bool is_comp
   for (const auto& range : std::span(ranges).subspan(hidden)) {
     std::string text = format_time(range.from);
     if (range.to != range.from) text += " to " + (range.to ? format_time(*range.to) : "now");
+    if (!cause.empty()) text += fmt::format(" ({})", cause);
     rows.push_back({std::exchange(title, ""), text});
   }
   if (!ranges.empty() && !is_complete) rows.push_back({"", "any others are unknown"});
@@ -103,7 +105,11 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   const bool is_current = group.log || group.from_store;
   add_ranges(rows, "Restorable", group.restorable(), is_current && group.stored && group.stored->complete);
   add_ranges(rows, "Gaps", group.gaps(), is_current);
-  if (!group.state().suspect.empty()) add_ranges(rows, "Suspect", group.state().suspect, is_current);
+  if (const auto unproven = group.state().unproven_stretches(); !unproven.empty())
+    add_ranges(rows, "With a warning", unproven, is_current, "acknowledged writes may be missing");
+  if (!group.state().suspect.empty())
+    add_ranges(rows, "With a warning", group.state().suspect, is_current,
+               "a primary may have held bytes that history lacks");
   for (const auto& [id, volume] : group.state().volumes) {
     if (volume.is_filling) rows.push_back({"Filling", volume.name});
     if (volume.unchecked_since) rows.push_back({"Checking", volume.name});
@@ -112,8 +118,6 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
         rows.push_back({"Way back", divergence.describe(group.group.name, volume.name)});
     }
   }
-  if (const auto unproven = group.state().unproven_stretches(); !unproven.empty())
-    add_ranges(rows, "Unproven", unproven, is_current);
   if (!is_current) rows.push_back({"Volumes", group.stored ? "as last shipped" : "unknown"});
   if (!group.spoiled().empty()) add_ranges(rows, "May be spoiled", group.spoiled());
   if (group.stored && group.stored->has_unchecked_damage)

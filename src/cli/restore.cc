@@ -140,14 +140,14 @@ Task<> run(Invocation& invocation, const Options& options) {
                                       {"volumes", describe_images(volumes, paths)},
                                       {"protect", protect.json()}},
                                      moment, point);
-    invocation.print(
-        result, fmt::format("Restored and verified {}@{}{}: {} of data in {}.{}\n{}\n{}",
-                            moment.source().group(), time, result["unproven"] == true ? " (unproven)" : "",
-                            format_size(sizes.data), format_rough_duration(now() - began),
-                            sizes.moved < sizes.data
-                                ? fmt::format(" Only {} had to be fetched.", format_size(sizes.moved))
-                                : "",
-                            format_table(table), protect.advice()));
+    invocation.print(result, fmt::format("Restored and verified {}@{}{}: {} of data in {}.{}\n{}\n{}",
+                                         moment.source().group(), time,
+                                         result["warnings"].empty() ? "" : " (with a warning)",
+                                         format_size(sizes.data), format_rough_duration(now() - began),
+                                         sizes.moved < sizes.data ? fmt::format(" Only {} had to be fetched.",
+                                                                                format_size(sizes.moved))
+                                                                  : "",
+                                         format_table(table), protect.advice()));
   });
 }
 

@@ -126,7 +126,7 @@ Json describe(const GroupRestore& group, const std::filesystem::path& folder, In
 std::vector<std::string> row_of(const GroupRestore& group, Instant began) {
   if (!group.restored) return {group.group, "NOT RESTORED"};
   const RestoreNote& note = *group.restored;
-  return {group.group, format_time(note.time) + (note.caveats.is_unproven ? " (unproven)" : ""),
+  return {group.group, format_time(note.time) + (note.caveats.warnings.empty() ? "" : " (with a warning)"),
           std::to_string(note.volumes.size()), format_size(note.bytes),
           group.was_whole ? "an earlier run" : format_rough_duration(group.ended - began)};
 }

@@ -311,37 +311,38 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   if (unchecked != state.volumes.end()) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(
-        fmt::format("{0}@{1} is unproven: the disk of {2} is not yet shown to have held its `--from`. See "
-                    "`varve wait {0} --checked`",
+        fmt::format("{0}@{1} may not be exact, since the disk of {2} is unproven: it is not yet shown to "
+                    "have held its `--from`. See `varve wait {0} --checked`",
                     source.group(), format_time(time), unchecked->second.name));
   } else if (const Outage* stretch = find_outage(unproven, time)) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(
-        fmt::format("{}@{} is unproven: it has every write that the journals kept, but a host may have made "
-                    "more. Earlier writes may be missing though later ones are there. The last proven moment "
-                    "before it is {}",
+        fmt::format("{}@{} may not be exact, since its log is unproven: it has every write that the "
+                    "journals kept, but a host may have made more. Earlier writes may be missing though "
+                    "later ones are there. The last proven moment before it is {}",
                     source.group(), format_time(time), format_time(stretch->from)));
   }
   if (source.lacks_note(time)) {
     caveats.is_unproven = true;
-    caveats.warnings.push_back(fmt::format(
-        "{}@{} is unproven: it has every write that the journals hold, but etcd does not answer, so "
-        "nothing shows that they have lost none, or that no host has gone on alone. Restore it again once "
-        "etcd is back to be sure",
-        source.group(), format_time(time)));
+    caveats.warnings.push_back(
+        fmt::format("{}@{} may not be exact, since its log is unproven: it has every write that the "
+                    "journals hold, but etcd does not answer, so nothing shows that they have lost none, or "
+                    "that no host has gone on alone. Restore it again once etcd is back to be sure",
+                    source.group(), format_time(time)));
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {
     caveats.warnings.push_back(
-        fmt::format("{}@{} is suspect: it has every saved write, but a primary may have been changed "
-                    "behind its splitter's back at some time after {}",
+        fmt::format("{}@{} may not be exact, since a primary is suspect: history has every saved write, but "
+                    "the primary may have been changed behind its splitter's back at some time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
   }
   for (const auto& [id, volume] : state.volumes) {
     const std::optional<Outage> silence = possible_bypass(state, volume);
     if (!silence || !silence->contains(time)) continue;
     caveats.warnings.push_back(
-        fmt::format("{}@{} is the group as it was at {}, when its host was last heard. It has every saved "
-                    "write, but none that the host has made in a bypass since",
+        fmt::format("{}@{} may not be exact, since a host is silent: it is the group as it was at {}, when "
+                    "its host was last heard. It has every saved write, but none that the host has made in "
+                    "a bypass since",
                     source.group(), format_time(time), format_time(silence->from)));
     break;
   }
@@ -349,10 +350,9 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   if (const Outage* stretch = find_outage(unconfirmed, time);
       stretch != nullptr && needs_clock(point, time, state)) {
     caveats.warnings.push_back(
-        fmt::format("{}@{} has an unconfirmed time: it is a whole moment, but no second clock has borne out "
-                    "when the writes "
-                    "after {}{} were made, so it may be an earlier or a later one of that stretch. A "
-                    "bookmark or a position needs no clock",
+        fmt::format("{}@{} may not be exact, since its time is unconfirmed: it is a whole moment, but no "
+                    "second clock has borne out when the writes after {}{} were made, so it may be an "
+                    "earlier or a later one of that stretch. A bookmark or a position needs no clock",
                     source.group(), format_time(time), format_time(stretch->from),
                     stretch->to ? " and before " + format_time(*stretch->to) : ""));
   }

@@ -134,9 +134,10 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
   }
   if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time, is_shipped)};
   if (const auto hosts = hosts_withholding(state, time); !hosts.empty()) {
-    return {ErrorCode::kInGap,
-            fmt::format("it may lack writes of {}, which never vouched for it. To restore it as unproven, {}",
-                        fmt::join(hosts, ", "), how_to_give_up(hosts, is_shipped))};
+    return {
+        ErrorCode::kInGap,
+        fmt::format("it may lack writes of {}, which never vouched for it. To restore it with a warning, {}",
+                    fmt::join(hosts, ", "), how_to_give_up(hosts, is_shipped))};
   }
   return {ErrorCode::kNotRetained, "retention has thinned it away"};
 }

@@ -221,7 +221,7 @@ def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):
     console.see("no-splitter stopped")
     host.start()
     console.see("protected running")
-    rows = r"swallowed .* UTC in a gap\nuncompared .* UTC suspect\nsound .* UTC\n"
+    rows = r"swallowed .* UTC in a gap\nuncompared .* UTC with a warning\nsound .* UTC\n"
     console.wait(lambda: re.search(rows, console.find("body").text))
 
     lab.wait("g", "shipped")

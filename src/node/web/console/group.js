@@ -18,8 +18,7 @@ function troubleAt(time, { gaps, spoiled, suspect, unproven }) {
   const isInside = ({ from, to }) => from < time && (!to || time < to);
   if (gaps.some(isInside)) return "in a gap";
   if (spoiled.some(({ from, to }) => from <= time && (!to || time <= to))) return "may be damaged";
-  if (unproven.some(isInside)) return "unproven";
-  return suspect.some(isInside) ? "suspect" : "";
+  return unproven.some(isInside) || suspect.some(isInside) ? "with a warning" : "";
 }
 
 function details(pick) {
@@ -38,8 +37,8 @@ function details(pick) {
   const gaps = stretches("Gaps");
   // By the group's field. Each is shown only while it has entries.
   const caveats = {
-    suspect: stretches("Suspect: a primary may have held bytes that history lacks"),
-    unproven: stretches("Unproven: saved writes may be missing"),
+    suspect: stretches("With a warning: a primary may have held bytes that history lacks"),
+    unproven: stretches("With a warning: acknowledged writes may be missing"),
   };
   function show({ group, bookmarks: marks, knowsBookmarks, activity }) {
     const pinned = group.volumes.filter((volume) => volume.last_clean).map(({ name, last_clean: time }) => ({ name, time }));
