@@ -7,6 +7,7 @@ from lab.harness.programs import VARVE, run
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
+MANUAL = [ROOT / "README.md", *ROOT.glob("docs/*.md")]
 
 
 def test_each_test_that_a_promise_rests_on_exists():
@@ -24,6 +25,19 @@ def test_each_link_leads_somewhere():
     assert (
         links and [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
     )
+
+
+def test_each_link_of_the_manual_to_a_section_finds_its_heading():
+    def sections(page):
+        headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+        return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+    links = [
+        (page.name, page.parent / (path or page.name), section)
+        for page in MANUAL
+        for path, section in re.findall(r"\]\((?!https?:)([^)#]*)#([^)]+)\)", page.read_text())
+    ]
+    assert links and [link for link in links if link[2] not in sections(link[1])] == []
 
 
 def test_the_sizing_example_prints_what_the_page_says():
