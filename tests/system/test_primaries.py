@@ -90,6 +90,19 @@ def test_a_write_while_the_splitter_is_stopped_is_a_gap_from_that_write(shared_l
     assert (shared_lab.restore(before) / "v.img").read_bytes().rstrip(b"\0") == b"saved"
 
 
+def test_a_primary_that_was_wiped_is_served_and_can_be_rolled_back(shared_lab, protected):
+    group, host, primary = protected
+    save(host, b"saved", 0)
+    before = shared_lab.bookmark(group, "before")
+    host.stop()
+    write_directly(primary, bytes(16 * MiB), 0)
+    meanwhile = shared_lab.bookmark(group, "meanwhile")
+    host.start()
+    assert_gap_at(shared_lab, meanwhile, primary)
+    shared_lab.varve("rollback", before, "--yes")
+    assert host.client(f"{group}/v").pread(5, 0) == b"saved"
+
+
 def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     group, host, primary = protected
     save(host, b"good", UNSAMPLED)

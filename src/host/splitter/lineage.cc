@@ -43,7 +43,10 @@ bool Lineage::may_be_a_twin() const {
                                          replica_.was_changed_while_away));
 }
 
+// Whoever empties a disk that `--from` has spoken of expects its point back. To empty any other primary is
+// only to write it, and a rollback undoes that.
 Task<> Lineage::see_if_emptied() {
+  if (!named_point() && note_.claim == 0) co_return;
   const bool was_changed = replica_.was_changed_while_away || note_.outside_change;
   if (was_changed && !is_vetted_ && !is_emptied_ && !note_.origin.is_new)
     is_emptied_ = !co_await find_data(replica_.origin.raw());
