@@ -18,7 +18,10 @@ At the 4.4 to 1 of those volumes, an uplink of 36 MB/s is full at 160 MB/s. So t
 | Copies and comparisons read a file directly | All of it is left in the page cache | None of 256 MiB |
 
 The costs: `--copy-rate` no longer bounds how fast zeros are read, so long reads are made only while no write is under way. A file that is cached is read from its disk.
-Each volume has one more descriptor, and during a copy each write is added to one more set of ranges.
+During a copy each write is added to one more set of ranges.
+
+At first each volume kept one more descriptor for the direct reads, which we took for free. With its file of intents that made seven, where 0.3.0 had six.
+So a host with 3,072 volumes and a limit of 20,000 no longer started. Each read now opens the file for itself, and goes through the page cache if it cannot.
 
 ## What was not built
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from lab.harness.programs import MiB, run
+from lab.harness.programs import MiB, run, wait_until
 
 
 def cached(path):
@@ -27,3 +27,10 @@ def test_a_copy_and_a_comparison_leave_the_page_cache_as_it_was(shared_lab):
     lab.varve("verify", "uncached")
     assert 4 * MiB <= cached(primary) < 8 * MiB
     assert (lab.restore("uncached@latest") / "v.img").read_bytes() == content
+
+
+def test_a_volume_keeps_at_most_six_files_open(shared_lab):
+    shared_lab.create_group("frugal")
+    host = shared_lab.protect("frugal/v", size=MiB)
+    listing = ("ls", "-l", f"/proc/{host.pid}/fd")
+    wait_until(lambda: 0 < run(*listing, expect=None).stdout.count("/frugal") <= 6, "its files to be closed")

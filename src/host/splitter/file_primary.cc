@@ -30,7 +30,6 @@ class OpenPrimary : public nbd::Source {
     size_ = is_device_ ? std::min(real_size(), most) : real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
     ::posix_fadvise(reader_.number(), 0, 0, POSIX_FADV_RANDOM);
-    ::fcntl(scanner_.number(), F_SETFL, O_DIRECT);  // Some file systems have no direct I/O.
   }
 
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
@@ -77,8 +76,8 @@ class OpenPrimary : public nbd::Source {
   Bytes scan(Range range) const {
     // Direct I/O is in whole blocks, and a file may end inside one.
     const bool is_cut = range.end() > size_ / kDirectAlignment * kDirectAlignment;
-    Bytes content =
-        is_device_ || is_cut ? read_up_to(range) : read_aligned(scanner_, range.offset, range.length);
+    const std::unique_ptr<Descriptor> direct = is_device_ || is_cut ? nullptr : open_direct();
+    Bytes content = direct ? read_aligned(*direct, range.offset, range.length) : read_up_to(range);
     if (content.size() < range.length) throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
     return content;
   }
@@ -124,6 +123,16 @@ class OpenPrimary : public nbd::Source {
                       : reader_.read(range.offset, range.length);
   }
 
+  // For one scan, since a host with thousands of volumes is short of descriptors. Null if there is none to
+  // spare, or the file system has no direct I/O.
+  std::unique_ptr<Descriptor> open_direct() const {
+    try {
+      return std::make_unique<Descriptor>(own_path(), O_RDONLY | O_DIRECT);
+    } catch (const Error&) {
+      return nullptr;
+    }
+  }
+
   uint32_t find_sector_size() const {
     uint32_t size = nbd::kUsualSectorSize;
     if (is_device_ && ::ioctl(file_.number(), BLKSSZGET, &size) != 0) fail("find the sector size of");
@@ -153,7 +162,6 @@ class OpenPrimary : public nbd::Source {
 
   // A file system drops its cached pages when a direct write ends. A device does so only when one begins.
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
-  Descriptor scanner_{own_path(), O_RDONLY};
   DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
 };
