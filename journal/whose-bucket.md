@@ -158,3 +158,16 @@ It costs two more round trips at a cluster's first start, and no new permission.
 
 A second model has checked this, and accepts that the row and the limit are closed. Every stamp is stored by `put_once`, and its completion names an id that a fresh disk has not drawn.
 `ObjectStore::put_once` is a plain upload by default, so a new wrapper that does not pass it on would undo this. `test_repeated_uploads.py` guards that.
+
+## A store without multipart uploads
+
+That rule made multipart uploads a requirement, which they had not been in 0.3.0. We noticed when an old test of a bucket that refuses deletions could no longer ship anything.
+Its proxy takes every `POST` for a batch deletion, and answers with a `DeleteResult`. We know of no real store that does so. But one that answers `NotImplemented` would have stopped shipping too, after an upgrade that cannot be undone.
+
+| Option | |
+| --- | --- |
+| Keep the requirement | Such a cluster ships nothing, and its hosts stall once the journals are full. That is certain harm, against a fault that needs a lost disk and a replay of old requests |
+| Upload plainly after any failure | An outage at the first start would weaken the stamps of a good store for good |
+| **Upload plainly if the store refuses the call as unknown, or answers with another call's whole result** | Built. A throttle, a proxy's page and half an answer are still retried |
+
+Such a store makes up nothing that a request could name, so by the table above no design tells its replayed disk from a copy of the bucket. The count of history still guards it, as it did before.

@@ -189,6 +189,24 @@ TEST_F(S3QuirksTest, DeletesKeyByKeyWhereBatchesAreUnknown) {
   });
 }
 
+TEST_F(S3QuirksTest, PutsOnceByAPlainUploadOnlyWhereMultipartOnesAreUnknown) {
+  run([&](S3Store& store) -> Task<> {
+    const std::vector<Answer> unknown = {error(501, "NotImplemented"), error(405, "MethodNotAllowed"),
+                                         answer(200, "<DeleteResult/>")};
+    for (const Answer& first : unknown) {
+      script({first, answer(200, "")});
+      co_await store.put_once("k", Bytes(std::string("stamp")));
+      EXPECT_EQ(requests().size(), 2);
+      EXPECT_EQ(requests().back().target, "/b/k");
+      EXPECT_EQ(requests().back().body, "stamp");
+    }
+    script({error(503, "SlowDown"), answer(200, "<html/>"), answer(200, "<InitiateMultipartUploadResult>"),
+            error(403, "AccessDenied")});
+    EXPECT_EQ(co_await failure_of(store.put_once("k", Bytes(std::string("stamp")))), ErrorCode::kDenied);
+    for (const auto& request : requests()) EXPECT_EQ(request.method, "POST");
+  });
+}
+
 TEST_F(S3QuirksTest, StopsAskingBeforeSendingWhereThatIsRefused) {
   run([&](S3Store& store) -> Task<> {
     script({answer(417, ""), answer(200, "")});

@@ -51,6 +51,14 @@ S3Call creation_of_upload(std::string key, std::string& id) {
           }};
 }
 
+// Whether the store has taken the start of an upload for another of S3's calls, and carried that out.
+bool is_result_of_another_call(const HttpResponse& response) {
+  pugi::xml_document document;
+  if (!document.load_buffer(response.body.data(), response.body.size())) return false;
+  const std::string_view root = document.document_element().name();
+  return root.ends_with("Result") && root != "InitiateMultipartUploadResult";
+}
+
 Bytes list_of_one_part(const std::string& etag) {
   pugi::xml_document document;
   pugi::xml_node part = document.append_child("CompleteMultipartUpload").append_child("Part");
@@ -62,13 +70,23 @@ Bytes list_of_one_part(const std::string& etag) {
 }  // namespace
 
 // The store draws the upload's id, and the request that makes the object names it. Another disk does not know
-// that id, and draws a new one if it is given the first request too.
+// that id, and draws a new one if it is given the first request too. A store that has no such uploads draws
+// nothing, and gets a plain one.
 Task<> S3Store::put_once(std::string key, Bytes content) {
   const std::string full_key = session_->prefix() + key;
   std::string id;
   S3Call creation = creation_of_upload(full_key, id);
   creation.is_new_version = true;
+  creation.expected_errors = {"NotImplemented", "MethodNotAllowed"};
+  creation.accept = [take_id = creation.accept](const HttpResponse& response, const std::string& refusal) {
+    if (refusal.empty() && !is_result_of_another_call(response)) take_id(response, refusal);
+  };
   co_await session_->call(std::move(creation));
+  if (id.empty()) {
+    spdlog::warn("the store has no multipart uploads, so a repeated request could put {} in an empty bucket",
+                 key);
+    co_return co_await ObjectStore::put_once(std::move(key), std::move(content));
+  }
 
   std::string etag;
   const Chain body = {std::move(content)};
