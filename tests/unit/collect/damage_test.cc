@@ -89,10 +89,13 @@ TEST(Damage, APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoin
 }
 
 // Nothing looks at the bucket between the loss and the collection that would thin the period.
+// Also without the last look, which would hide a thinning that waits for no listing or check.
 TEST(Damage, APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing) {
-  for (const bool is_in_ledger : {false, true}) {
+  for (int run = 0; run < 4; ++run) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-      SCOPED_TRACE(is_in_ledger);
+      SCOPED_TRACE(run);
+      const bool is_in_ledger = run % 2 == 1;
+      site.takes_last_look = run < 2;
       constexpr Duration kPeriod = 2min;
       co_await site.create("g", {.keep_all = 5min, .keep = {{kPeriod, 24h}}});
       const auto lost = co_await added_by(site.fill("g", 1), store, "packs/");

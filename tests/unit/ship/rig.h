@@ -173,8 +173,9 @@ class Site {
   uint64_t rebuild_memory = 512 * kMiB;    // Of each node, from its next start.
   std::function<Timestamp()> store_clock;  // The same.
   uint64_t uplink = 0;                     // The same. Only collections go by it.
-  Prices prices = kFreeStore;              // The same.
-  Address upkeep_node;                     // The same.
+  bool takes_last_look = true;
+  Prices prices = kFreeStore;  // The same.
+  Address upkeep_node;         // The same.
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -203,6 +204,7 @@ class Site {
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
          .collect = {.uplink = uplink,
+                     .takes_last_look = takes_last_look,
                      .automatic = collects_by_itself_,
                      .mark_memory = kMiB,
                      .read_memory = 8 * kMiB,
