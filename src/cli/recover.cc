@@ -62,10 +62,15 @@ bool accepts_connections(const fs::path& path) {
 
 // It only chooses the splitter's options. That judges the disk, and reports one that cannot be opened.
 bool begins_with_data(const fs::path& path) {
+  constexpr uint64_t kMostLookedAt = 256 * kMiB;
   try {
     const Descriptor disk(path, O_RDONLY | O_NONBLOCK);
     const auto start = static_cast<uint64_t>(std::max<off_t>(::lseek(disk.number(), 0, SEEK_DATA), 0));
-    return !is_all_zero(disk.read(start, std::min(kMiB, disk.size() - start)));
+    const uint64_t end = std::min(disk.size(), start + kMostLookedAt);
+    for (uint64_t at = start; at < end; at += kMiB) {
+      if (!is_all_zero(disk.read(at, std::min(kMiB, end - at)))) return true;
+    }
+    return false;
   } catch (const Error&) {
     return false;
   }

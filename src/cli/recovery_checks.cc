@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "node/history/origins.h"
 #include "protocol/digest_messages.h"
 #include "protocol/orders.h"
 
@@ -124,6 +125,7 @@ Task<> wait_until_checked(ClusterClient& cluster, std::string group, std::vector
     const std::vector<VolumeView> views = co_await wait_until_served(cluster, group, volumes, patience);
     if (std::ranges::all_of(views, is_checked)) break;
   }
+  co_await cluster.call_any(JudgeFillsRequest{group}, kPatience);
 }
 
 void require_not_found_wrong(const std::string& group, const VolumeState& volume) {

@@ -129,7 +129,11 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (options.until_whole) co_await wait_until_whole(invocation.cluster(), options.group, deadline);
   if (options.until_protected || options.until_whole)
     time = co_await wait_until_protected(invocation.cluster(), options.group, deadline);
-  if (options.until_whole) co_await require_sound_fills(invocation.cluster(), options.group);
+  if (options.until_whole) {
+    // Only now has every splitter been heard, so a fill or a check may have begun since the first look.
+    co_await wait_until_whole(invocation.cluster(), options.group, deadline);
+    co_await require_sound_fills(invocation.cluster(), options.group);
+  }
   if (options.until_shipped)
     time = co_await wait_until_shipped(invocation.cluster(), options.group, deadline);
   const std::string_view state = options.until_shipped ? "shipped" : "protected";

@@ -28,7 +28,8 @@ constexpr std::string_view kFillPinBegins = "fill-";
 inline std::string bookmark_for_host(std::string_view host) { return "for-host-" + std::string(host); }
 
 // Resolves a point, waits until it is shipped, and pins it in place of earlier origins of that `user`.
-// Throws as resolve_point(), and kUsage if the point lacks the volume or the host may not read it.
+// Throws as resolve_point(), and kUsage if the host may not read it. A point that lacks the volume gives
+// none.
 struct PinOriginRequest {
   static constexpr std::string_view kMethod = "history.pin_origin";
   using Reply = Origin;

@@ -435,3 +435,95 @@ def test_a_fill_goes_on_after_the_clocks_have_stepped_back_over_its_moment(lab):
     host.start()
     lab.wait("g", "filled")
     assert lab.primary("g/v").read_bytes() == content == image(lab, "g@latest")
+
+
+def test_a_wait_that_begins_before_the_splitter_lasts_until_the_fill_ends(lab):
+    content = lose_a_volume(lab)
+    lab.set_store(bandwidth="4MB/s")
+    waiting = lab.start_varve("wait", "g", "--filled", "--timeout=5m")
+    lab.protect("g/v", holds="g@b", fill=True, wait=False)
+    assert waiting.process.wait() == 0
+    assert lab.primary("g/v").read_bytes() == content
+
+
+def test_a_clones_late_volume_is_refused_once_its_bookmark_was_made_again(lab):
+    lab.create_group("g")
+    lab.create_group("copy")
+    host = lab.protect("g/a", "g/b", size=MiB)
+
+    def mark(data):
+        for volume in "ab":
+            host.client(f"g/{volume}").pwrite(data, 0)
+        lab.bookmark("g", "nightly")
+
+    mark(b"1")
+    lab.primary("copy/b").write_bytes(b"in the way")
+    clone = lab.protect("copy/a", "copy/b", holds="g@nightly", fill=True, wait=False)
+    assert clone.client("copy/a").pread(1, 0) == b"1"
+    wait_until(lambda: "takes only an empty disk" in clone.log.read_text(), "the other to be refused")
+    clone.stop()
+    lab.varve("bookmark", "delete", "g", "nightly")
+    mark(b"2")
+    lab.primary("copy/b").unlink()
+    clone.start()
+    wait_until(lambda: "from their moment, g@position:" in clone.log.read_text(), "the refusal")
+
+
+def test_an_added_volume_whose_point_is_gone_is_not_served_empty(lab):
+    lab.create_group("g")
+    lab.create_group("copy")
+    lab.protect("g/a", "g/b", size=MiB)
+    lab.bookmark("g", "n")
+    clone = lab.protect("copy/a", holds="copy/a=g/a@n", fill=True)
+    lab.wait("copy", "filled")
+    clone.stop()
+    lab.varve("bookmark", "delete", "g", "n")
+    lab.primary("copy/b").write_bytes(bytes(MiB))
+    clone.command += [f"copy/b={lab.primary('copy/b')}", "--from=copy/b=g/b@n"]
+    clone.start()
+    wait_until(lambda: "cannot be filled from g@n" in clone.log.read_text(), "the refusal")
+
+
+def test_volumes_that_fill_from_their_own_latest_get_one_moment_though_a_gap_ends_between(lab):
+    lab.create_group("g")
+    host = lab.protect("g/a", "g/b", size=MiB, state=lab.dir / "state")
+    clients = [host.client(f"g/{volume}") for volume in "ba"]
+    for client in clients:
+        client.pwrite(b"1", 0)
+    lab.wait("g", "shipped")
+    lab.kill(*lab.names("node"))
+    lab.varve("bypass", "--state", lab.dir / "state", "--yes")
+    for client in clients:
+        client.pwrite(b"2", 0)
+    host.stop()
+    lab.start_together(*lab.names("node"))
+    only_a = lab.protect("g/a", state=lab.dir / "state", wait=False)
+    wait_until(lambda: "g/a is protected" in only_a.log.read_text(), "one volume to catch up")
+    only_a.stop()
+
+    lab.primary("g/b").unlink()
+    host = lab.protect("g/a", "g/b", holds="g@latest", fill=True, wait=False)
+    wait_until(lambda: "g/b is protected" in host.log.read_text(), "the other's fill to end the gap")
+    wait_until(lambda: "takes only an empty disk" in host.log.read_text(), "the first to be refused")
+    host.stop()
+    lab.primary("g/a").unlink()
+    host.start()
+    lab.wait("g", "filled")
+    assert [host.client(f"g/{volume}").pread(1, 0) for volume in "ab"] == [b"1", b"1"]
+
+
+def test_a_disk_that_goes_back_to_the_midst_of_its_fill_is_refused(lab):
+    lose_a_volume(lab)
+    lab.set_store(bandwidth=SLOW)
+    host = lab.protect("g/v", holds="g@b", fill=True, wait=False)
+    host.client("g/v").pread(1, 0)
+    host.pause()
+    half = lab.primary("g/v").read_bytes()
+    host.resume()
+    lab.set_store(bandwidth=FAST)
+    lab.wait("g", "filled")
+    host.stop()
+    with lab.primary("g/v").open("r+b") as disk:
+        disk.write(half)
+    for _ in range(2):
+        assert "half filled" in refusal(lab, host)

@@ -5,6 +5,7 @@ import re
 import shutil
 import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -110,6 +111,32 @@ def test_a_check_heals_from_it_and_mistakes_change_nothing(lab, other_store, buc
         lab.varve("check", "--from-store", lab.kit, expect=6)
         assert len(lab.json("check", "--read-data", "--heal-from", kit, *source)["healed"]) >= 2
         lab.assert_exact(point, from_store=True)
+
+
+def test_a_bucket_that_has_gone_back_is_not_called_sound_and_is_healed_in_one_run(lab, other_store, bucket_of):
+    lab.create_group("g")
+    host = lab.protect("g/a", size=2 * MiB)
+    write(lab, host, "early")
+    bucket = bucket_of(lab)
+    old = {}
+    for each in bucket.objects.all():
+        with suppress(bucket.meta.client.exceptions.NoSuchKey):
+            old[each.key] = each.get()["Body"].read()
+    late = write(lab, host, "late")
+    host.stop()
+    lab.forget_shipped_writes("g")
+    lab.varve(*words(lab, other_store), "--once")
+    lab.kill(*lab.names("node"))
+    for key in {each.key for each in bucket.objects.all()} - set(old):
+        bucket.Object(key).delete()
+    for key, content in old.items():
+        bucket.Object(key).put(Body=content)
+
+    heal = ("check", "--heal-from", lab.dir / "mirror.toml")
+    assert "older than its mirror's" in lab.varve(*heal, "--from-store", lab.kit, expect=6).stderr
+    lab.start_together(*lab.names("node"))
+    lab.varve(*heal, "--config", lab.root / "cluster.toml")
+    lab.assert_exact(late, from_store=True)
 
 
 def test_a_running_cluster_moves_onto_its_mirror(lab, other_store):

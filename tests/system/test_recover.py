@@ -8,6 +8,7 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+import nbd
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT, mounted
@@ -212,6 +213,30 @@ def test_a_named_point_is_served_or_the_run_fails(lab, folder, fills):
     assert (lab.restore(f"db@position:{served}") / "v.img").read_bytes() == b"\1" * MiB
 
 
+@pytest.mark.parametrize("change", ["bypass", "shrink"])
+def test_a_point_is_not_held_after_a_change_that_is_no_logged_write(lab, folder, change):
+    lab.bookmark("db", "b")
+    lab.host.stop()
+    lab.wait("db", "shipped")
+    set_in_db(plan := write_plan(lab, folder, fills=True), 'point = "b"')
+    plan.write_text(plan.read_text().replace(IO, "true"))
+    recover(lab, plan)
+    lab.wait("db", "filled")
+    if change == "shrink":
+        for size in ("4KiB", "1MiB"):
+            lab.varve("volume", "resize", "db/v", size, "--yes")
+    else:
+        client = nbd.NBD()
+        client.connect_uri(f"nbd+unix:///db/v?socket={lab.sockets}/recovered")
+        lab.kill(*lab.names("node"))
+        lab.varve("bypass", "--state", folder / "state", "--yes")
+        client.pwrite(b"alone", 0)
+        lab.start_together(*lab.names("node"))
+        lab.wait("db", "protected")
+    end_splitter(folder)
+    assert "varve rollback db@" in recover(lab, plan, expect=1)["error"]
+
+
 def test_a_disk_that_has_changed_fails_until_it_is_accepted(lab, folder):
     lab.host.stop()
     lab.varve(*standby(lab, folder, "--once"))
@@ -358,3 +383,20 @@ def test_a_wrong_plan_is_refused(folder, text, complaint):
     (folder / "plan").write_text(text)
     assert complaint in run(VARVE, "recover", "plan", "--test", cwd=folder, expect=2).stderr
     assert os.listdir(folder) == ["plan"]
+
+
+def test_a_recovery_fails_on_a_disk_that_was_filled_from_a_gap(lab, folder):
+    lab.create_group("copy")
+    lab.host.stop()
+    with lab.primary("db/v").open("r+b") as disk:
+        disk.write(b"fsck")
+    lab.bookmark("db", "b")
+    clone = lab.protect("copy/v", holds="db@b", fill=True, state=folder / "state")
+    lab.wait("copy", "filled")
+    lab.host.start()
+    lab.wait("db", "protected")
+    clone.stop()
+    plan = write_plan(lab, folder, fills=True)
+    group = f'[[group]]\nname = "copy"\ndisks = {{v = "{lab.primary("copy/v")}"}}'
+    plan.write_text(plan.read_text().split("[[group]]")[0] + group)
+    assert "gap" in recover(lab, plan, expect=4)["error"]

@@ -49,15 +49,16 @@ Task<bool> FillBook::enrol(std::string claim, GroupId group, std::string volume)
   co_return entry.volumes.contains(volume);
 }
 
-Task<> FillBook::act(std::string claim, Begin begin) {
-  std::optional<Position>& position = entries_.at(claim).position;
-  if (const auto first = co_await acting_.try_emplace(claim, 1).first->second.acquire(); !position) {
-    const Position found = co_await begin(std::nullopt);
+Task<> FillBook::act(std::string claim, Timestamp asked, Begin begin) {
+  FillEntry& entry = entries_.at(claim);
+  if (const auto first = co_await acting_.try_emplace(claim, 1).first->second.acquire(); !entry.position) {
+    const Position found = co_await begin(entry);
     const auto turn = co_await turn_.acquire();
-    position = found;
+    entry.position = found;
+    entry.asked = asked;
     co_return co_await save();
   }
-  co_await begin(position);
+  co_await begin(entry);
 }
 
 }  // namespace varve::splitter

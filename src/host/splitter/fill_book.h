@@ -8,6 +8,7 @@
 #include "base/io/disk.h"
 #include "base/runtime/sync.h"
 #include "base/util/ids.h"
+#include "base/util/time.h"
 
 namespace varve::splitter {
 
@@ -15,6 +16,7 @@ struct FillEntry {
   GroupId group;                     // That was filled.
   std::set<std::string> volumes;     // Those that were named then.
   std::optional<Position> position;  // In the source. It is set once the first of them has begun.
+  Timestamp asked;                   // The log's time just before that.
 };
 
 class FillBook {
@@ -28,8 +30,8 @@ class FillBook {
 
   // After enrol(). Gives `begin` the position that the claim's first volume got, and takes that from it if
   // this is the first.
-  using Begin = std::function<Task<Position>(std::optional<Position>)>;
-  Task<> act(std::string claim, Begin begin);
+  using Begin = std::function<Task<Position>(FillEntry)>;
+  Task<> act(std::string claim, Timestamp asked, Begin begin);
 
  private:
   Task<> save();

@@ -90,7 +90,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   } else if (has_claim && has_points(view)) {
     is_claimed = co_await check_named_point(view, patience);
   }
-  if (!is_claimed) co_await refuse_half_a_fill(replica_, view, is_present);
+  if (!is_claimed) co_await refuse_half_a_fill(replica_, view, is_present, is_served);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
     throw Error(

@@ -8,6 +8,11 @@
 namespace varve::splitter {
 namespace {
 
+// The disk has data, or the point lacks the volume. Only then may a `--from` be one that was left behind.
+struct NothingToFill : Error {
+  using Error::Error;
+};
+
 // No option overrides this, since a service that is started again would carry it.
 Task<> require_empty(Replica& replica, const VolumeView& view) {
   if (!replica.primary.can_shrink())
@@ -22,7 +27,7 @@ Task<> require_empty(Replica& replica, const VolumeView& view) {
         "--fill takes only an empty disk, and this is the volume's present one\nNothing was changed. To "
         "go on with it, leave `--from` and `--fill` out. To take it back to a point, use `varve rollback`");
   }
-  throw Error(
+  throw NothingToFill(
       ErrorCode::kUsage,
       "--fill takes only an empty disk, and this one has data near offset {}\nNothing was changed. If "
       "it was being filled, its state directory has the only map of how far: without that, fill "
@@ -71,7 +76,7 @@ Task<> give_size(Replica& replica, uint64_t size, bool may_resize) {
 
 // Returns the pinned point, once the disk has its size.
 Task<Origin> prepare_fill(Replica& replica, const VolumeView& view, PinOriginRequest request, bool is_older,
-                          Duration patience) {
+                          std::optional<Position> expected, Duration patience) {
   request.is_for_fill = true;
   request.may_be_in_gap = is_older;
   UnpinOriginRequest unpin;
@@ -82,8 +87,19 @@ Task<Origin> prepare_fill(Replica& replica, const VolumeView& view, PinOriginReq
     throw Error(ErrorCode::kUsage, "it cannot be filled from {}@{}: {}", request.group, request.point,
                 error.what());
   }
+  if (unpin.origin.volume == VolumeId{}) {
+    throw NothingToFill(ErrorCode::kUsage, "it cannot be filled from {0}@{1}: {0} had no volume {2} then",
+                        request.group, request.point, request.volume);
+  }
   std::exception_ptr refusal;
   try {
+    if (expected && unpin.origin.position != *expected) {
+      throw Error(ErrorCode::kUsage,
+                  "{0}@{1} has changed since the other volumes were filled from it\nNothing was changed. "
+                  "Fill this one "
+                  "from their moment, {0}@position:{2}",
+                  request.group, request.point, expected->value);
+    }
     co_await give_size(replica, unpin.origin.size, !is_older);
     co_return unpin.origin;
   } catch (const Error&) {
@@ -97,11 +113,17 @@ std::string name_in_book(const Replica& replica, const PinOriginRequest& request
   return fmt::format("{}={}@{}", replica.name.group, request.group, request.point);
 }
 
-// Whether each volume that asked would get another moment. A volume's own `latest` is its last write.
+// That is the volume's last write, whenever it is asked for.
+bool is_own_latest(const Replica& replica, const PinOriginRequest& request) {
+  return request.group == replica.name.group && request.volume == replica.name.volume &&
+         std::holds_alternative<Latest>(parse_point(request.point));
+}
+
+// Whether each volume that asked would get another moment.
 bool moves_on(const Replica& replica, const PinOriginRequest& request) {
   const Point point = parse_point(request.point);
-  const bool is_own = request.group == replica.name.group && request.volume == replica.name.volume;
-  return std::holds_alternative<Duration>(point) || (std::holds_alternative<Latest>(point) && !is_own);
+  return std::holds_alternative<Duration>(point) ||
+         (std::holds_alternative<Latest>(point) && !is_own_latest(replica, request));
 }
 
 // How many volumes of its group this splitter fills from that point.
@@ -116,7 +138,8 @@ uint64_t count_filled_from(const Replica& replica, const std::string& point) {
   return count;
 }
 
-Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest request, Duration patience) {
+Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest request, bool was_named,
+                 Duration patience) {
   const auto older = replica.host.older_fills.find(replica.name.text());
   const bool is_older = older != replica.host.older_fills.end();
   if (!is_older) co_await require_empty(replica, view);
@@ -130,13 +153,18 @@ Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest requ
         format_time(view.time));
   }
   Origin origin;
-  const auto prepare = [&](std::optional<Position> first) -> Task<Position> {
-    if (first && moves_on(replica, request)) request.point = fmt::format("position:{}", first->value);
+  // Volumes that were named together get one moment. But `latest` never drops what one has saved since.
+  const auto prepare = [&](FillEntry first) -> Task<Position> {
+    const bool is_own = is_own_latest(replica, request);
+    const bool must_match = was_named && !(is_own && view.state.written_at > first.asked);
+    if (first.position && (moves_on(replica, request) || (is_own && must_match)))
+      request.point = fmt::format("position:{}", first.position->value);
     if (moves_on(replica, request)) request.shared_by = count_filled_from(replica, request.point);
-    origin = co_await prepare_fill(replica, view, request, is_older, patience);
+    origin = co_await prepare_fill(replica, view, request, is_older,
+                                   must_match ? first.position : std::nullopt, patience);
     co_return origin.position;
   };
-  co_await replica.host.fill_book.act(name_in_book(replica, request), prepare);
+  co_await replica.host.fill_book.act(name_in_book(replica, request), view.time, prepare);
   const Range whole{0, origin.size};
   std::vector<Range> pending = is_older ? older->second.written.gaps_in(whole) : std::vector{whole};
   co_await replica.origin.begin(OriginStage::kFilling, std::move(origin), std::move(pending));
@@ -189,11 +217,9 @@ Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string clai
   const bool was_named = co_await replica.host.fill_book.enrol(name_in_book(replica, request), view.group.id,
                                                                replica.name.volume);
   try {
-    co_await fill_from(replica, view, std::move(request), patience);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUsage || was_named || view.id != VolumeId{} ||
-        replica.primary.size() == 0)
-      throw;
+    co_await fill_from(replica, view, std::move(request), was_named, patience);
+  } catch (const NothingToFill&) {
+    if (was_named || view.id != VolumeId{} || replica.primary.size() == 0) throw;
     spdlog::warn("{} was added after its `--from` was used, and is protected as it is, with no fill",
                  replica.name.text());
     co_return false;
@@ -201,8 +227,10 @@ Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string clai
   co_return true;
 }
 
-Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present) {
-  if (is_present && !replica.origin.has_lost_map()) co_return;
+Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served) {
+  // A disk whose fill has ended can go back to a snapshot from before that.
+  const bool may_have_gone_back = !is_served && (replica.was_changed_while_away || replica.ledger.note().outside_change) && !replica.origin.is_filling();
+  if (is_present && !replica.origin.has_lost_map() && !may_have_gone_back) co_return;
   if (!co_await is_half_filled(replica.origin)) co_return;
   throw Error(
       ErrorCode::kUsage,

@@ -19,7 +19,7 @@ Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string clai
 Task<std::optional<uint64_t>> find_data(Primary& disk);
 
 // Throws kUsage for a disk whose fill has not ended, unless it is the volume's present one and has its map.
-Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present);
+Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served);
 
 // After the attachment of a disk that has not been served since its origin was named. Leaves dirty only what
 // has changed in history since then.

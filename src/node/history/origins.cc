@@ -194,7 +194,10 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
       "{0}/{1} at that point is not a present volume of the host {2}. To give it a point, "
       "run `varve bookmark create {0} {3}`, and name that bookmark",
       request.group, request.volume, caller.name, bookmark_for_host(caller.name));
-  if (!is_given && (!present || log.state.volumes.at(*present).host != caller.name)) throw Error(not_its_own);
+  const bool has_a_say = std::ranges::any_of(log.state.volumes, [&](const auto& volume) {
+    return volume.second.host == caller.name && volume.first == present.value_or(volume.first);
+  });
+  if (!is_given && !has_a_say) throw Error(not_its_own);
 
   const Point point = parse_point(request.point);
   Origin origin{.group = request.group, .group_id = log.group.id};
@@ -213,8 +216,8 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     const auto moment = co_await Moment::open(source, mark);
     const auto is_meant = [&](const auto& entry) { return entry.second.name == request.volume; };
     const auto volume = std::ranges::find_if(moment->volumes(), is_meant);
-    if (volume == moment->volumes().end())
-      throw Error(ErrorCode::kUsage, "{} had no volume {} then", request.group, request.volume);
+    origin.volume = {};
+    if (volume == moment->volumes().end()) co_return;
     if (!is_given && volume->first != present) throw Error(not_its_own);
     if (request.shared_by && *request.shared_by < moment->volumes().size()) {
       throw Error(ErrorCode::kUsage,
@@ -227,6 +230,7 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     origin.position = moment->position();
   };
   co_await describe();
+  if (origin.volume == VolumeId{}) co_return Origin{};
   if (origin.time != Timestamp{}) {
     const Bookmark pinned = co_await pin(cluster_, caller, request, origin.time);
     origin.bookmark = pinned.name;

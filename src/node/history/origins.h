@@ -12,4 +12,11 @@ void serve_fill_pins(Kv& kv, RpcServer& server);
 // until an operator unpins that point.
 Task<> require_sound_fills(ClusterClient& cluster, std::string group);
 
+// The same, done by a node, since a host may not ask for a log's status.
+struct JudgeFillsRequest {
+  static constexpr std::string_view kMethod = "history.judge_fills";
+  using Reply = Done;
+  std::string group;
+};
+
 }  // namespace varve

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/point.h"
+#include "node/history/origins.h"
 #include "stored/pack/pack_error.h"
 
 namespace varve {
@@ -68,6 +69,10 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
   server.handle<UnpinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::unpin_origin, this));
   server.handle<ReadOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::read_origin, this));
   server.handle<ListChangesRequest>({Role::kHost}, std::bind_front(&HistoryService::list_changes, this));
+  server.handle<JudgeFillsRequest>(kEveryone, [this](Identity, JudgeFillsRequest request) -> Task<Done> {
+    co_await require_sound_fills(cluster_, request.group);
+    co_return Done{};
+  });
   tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));
 }
 

@@ -2,17 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/catalogue/mirror_note.h"
 #include "node/collect/mark.h"
 #include "node/collect/refusals.h"
 #include "node/collect/store_check.h"
 #include "node/mirror/copier.h"
 #include "stored/catalogue/catalogue.h"
+#include "stored/catalogue/layout.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve::mirror {
 namespace {
 
 constexpr size_t kPacksAtOnce = 32;
+constexpr size_t kGroupsAtOnce = 16;
 
 // A higher version would hide the one that is put back, which has all that it had.
 Task<> put_back_pack(Route& route, PackId pack) {
@@ -42,6 +45,32 @@ Task<> unless_damaged(Task<> work) {
   }
 }
 
+// A mirror is never ahead of a sound bucket. Only a cluster may store its catalogue again, so this puts back
+// what that will need, and returns the groups that wait for it.
+Task<std::vector<Damage>> put_back_later_history(Route& route, std::string only_group) {
+  std::vector<Damage> behind;
+  if (!co_await read_mirror_note(route.from) ||
+      co_await route.from.store.get(std::string(kMovedKey), Urgency::kMetadata))
+    co_return behind;
+  const std::vector<std::string> names = co_await find_group_names(route.from);
+  co_await parallel_for(names.size(), kGroupsAtOnce, [&](size_t i) -> Task<> {
+    const std::string& name = names[i];
+    if (!only_group.empty() && name != only_group) co_return;
+    const auto held = co_await find_any_catalogue(route.from, name);
+    std::optional<Catalogue> own;
+    co_await unless_damaged([&]() -> Task<> { own = co_await find_any_catalogue(route.to, name); }());
+    if (!held || held->deleted || (own && own->sequence >= held->sequence)) co_return;
+    behind.push_back({.key = catalogue_series(route.to, name).key_of(held->sequence),
+                      .what = fmt::format("the catalogue of {} is older than its mirror's. Run this with the "
+                                          "cluster's config, or restore from the mirror",
+                                          name)});
+    Copier copier(route);
+    co_await unless_damaged(copier.copy_timeline(held->timeline, {}));
+    co_await unless_damaged(copier.copy_packs());
+  });
+  co_return behind;
+}
+
 }  // namespace
 
 // What is put back may name more that is lost.
@@ -52,6 +81,8 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
                 "the kit of --heal-from has another encryption key, so it is no copy of this bucket");
   RefusalsAsDamage target(damaged.store);
   Route route{other, {target, damaged.key}};
+  doing = "comparing the buckets' catalogues";
+  const std::vector<Damage> behind = co_await put_back_later_history(route, group);
   for (std::set<std::string> tried;;) {
     CheckReport report = co_await check_store(damaged, group, read_data, memory, doing);
     doing = "copying from the other bucket";
@@ -71,6 +102,7 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
                              [&](PackId pack) { return unless_damaged(put_back_pack(route, pack)); });
     if (route.copied_bytes > before) continue;
     for (const Damage& damage : report.damage) tried.erase(damage.key);
+    report.damage.insert(report.damage.end(), behind.begin(), behind.end());
     co_return Healed{{tried.begin(), tried.end()}, std::move(report)};
   }
 }

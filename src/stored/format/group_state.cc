@@ -159,7 +159,7 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       leave_unproven(state, std::exchange(from, spared), spared + 1ns);
     }
     open_outage(state.gaps, from);
-    if (details.origin != Position{}) volume.disk.origin = details.origin;
+    volume.disk.origin = details.origin;  // In any later lapse, it may have changed unseen.
     if (details.differs || volume.awaits_repair) {
       add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
       if (!volume.disk.wrong) volume.disk.wrong = volume.divergences.back();
@@ -396,7 +396,8 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   note_step(state, volume, record);
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
   if (record.changes_content()) volume.written_at = record.time;
-  if (volume.idle_records == 0 && record.kind != RecordKind::kResize) volume.disk.is_written = true;
+  const bool begins_copy = record.kind == RecordKind::kResize && volume.phase != VolumePhase::kProtected;
+  if (volume.idle_records == 0 && !begins_copy) volume.disk.is_written = true;
   if (record.changes_content()) volume.unacknowledged.see(record, volume.size);
   switch (record.kind) {
     case RecordKind::kWrite:

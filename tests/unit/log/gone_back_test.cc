@@ -750,6 +750,8 @@ TEST(GoneBack, ADamagedVouchCostsNoneOfTheSilentCopysWrites) {
         co_await expect_back_with_a_warning(test);
         EXPECT_EQ((co_await cluster.status()).state.volumes.at(id).write_hash, lost.volumes.at(id).write_hash)
             << "its splitter would pass for a clone";
+        const std::vector<Record> log = co_await cluster.read_all();
+        EXPECT_EQ(std::ranges::count(log, RecordKind::kVouch, &Record::kind), 0) << "it is no longer true";
       });
     }
   }
