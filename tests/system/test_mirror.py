@@ -113,7 +113,9 @@ def test_a_check_heals_from_it_and_mistakes_change_nothing(lab, other_store, buc
         lab.assert_exact(point, from_store=True)
 
 
-def test_a_bucket_that_has_gone_back_is_not_called_sound_and_is_healed_in_one_run(lab, other_store, bucket_of):
+def test_a_bucket_that_has_gone_back_is_not_called_sound_and_is_healed_in_one_run(
+    lab, other_store, bucket_of
+):
     lab.create_group("g")
     host = lab.protect("g/a", size=2 * MiB)
     write(lab, host, "early")

@@ -229,7 +229,9 @@ Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string clai
 
 Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served) {
   // A disk whose fill has ended can go back to a snapshot from before that.
-  const bool may_have_gone_back = !is_served && (replica.was_changed_while_away || replica.ledger.note().outside_change) && !replica.origin.is_filling();
+  const bool may_have_gone_back = !is_served &&
+                                  (replica.was_changed_while_away || replica.ledger.note().outside_change) &&
+                                  !replica.origin.is_filling();
   if (is_present && !replica.origin.has_lost_map() && !may_have_gone_back) co_return;
   if (!co_await is_half_filled(replica.origin)) co_return;
   throw Error(
