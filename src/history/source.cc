@@ -4,6 +4,7 @@
 
 #include "protocol/deleted_groups.h"
 #include "protocol/new_vouches.h"
+#include "stored/catalogue/layout.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -22,6 +23,7 @@ constexpr Duration kPauseAfterSilence = 5s;
 constexpr Duration kLastLookPatience = 3s;
 
 constexpr Duration kMemoryPatience = 1s;
+constexpr Duration kListingPatience = 3s;
 
 Task<std::vector<Address>> nodes_to_ask(ClusterClient& cluster, std::string group) {
   std::set<Address> known(cluster.nodes().begin(), cluster.nodes().end());
@@ -81,6 +83,28 @@ Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, CatalogueRequest reque
               "{} has been deleted or has shipped nothing yet, so it takes etcd to tell which group has that "
               "name. `--from-store` gives what the store has under it",
               request.group);
+}
+
+// In one round trip, where a search takes two or more. Any sign of a later catalogue, or of a loss, says no.
+Task<bool> is_still_newest(Bucket bucket, std::string group, uint64_t sequence) {
+  const Series series = catalogue_series(bucket, group);
+  bool is_newest = true;
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+    if (part == 0) {
+      const Series::Survey found = co_await series.survey_from(sequence);
+      if (found.highest != sequence || !found.is_whole) is_newest = false;
+      co_return;
+    }
+    try {
+      const auto listed =
+          co_await with_timeout(kListingPatience, "listing", bucket.store.list(series.folder()));
+      for (const ListedObject& object : listed) {
+        if (object.key > series.copy_key_of(sequence)) is_newest = false;
+      }
+    } catch (const Error&) {  // As in a search, a listing that fails says nothing.
+    }
+  });
+  co_return is_newest;
 }
 
 }  // namespace
@@ -255,7 +279,7 @@ Task<> Source::look_once_more() {
   try {
     if (cluster_ != nullptr) {
       co_await ask_leader_for_gaps(kLastLookPatience);
-    } else {
+    } else if (!catalogue_ || !co_await is_still_newest(archive_.bucket, group_, catalogue_->sequence)) {
       co_await reload();
     }
   } catch (const Error& error) {

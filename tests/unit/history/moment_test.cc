@@ -14,6 +14,31 @@ Task<> collect(Estate& estate) {
   co_await await_job(estate.admin, CollectRequest{}, 60s);
 }
 
+TEST(Moment, ItsLastLookAtTheStoreSearchesOnlyIfThereIsALaterCatalogue) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    TestReader reader(estate, false);
+    const auto moment = co_await reader.open(Latest{});
+    for (const int commits : {1, 2, 40}) {
+      const auto before = co_await reader.source.catalogue();
+      co_await moment->confirm_at_end();
+      const auto same = co_await reader.source.catalogue();
+      EXPECT_EQ(same == before, same->sequence == before->sequence);
+      for (int commit = 0; commit < commits; ++commit) {
+        co_await host.scribble(1);
+        co_await estate.ship();
+      }
+      co_await collect(estate);
+      const Catalogue newest = co_await find_catalogue(reader.archive.bucket, "g");
+      co_await moment->confirm_at_end();
+      const auto after = co_await reader.source.catalogue();
+      EXPECT_GE(after->sequence, newest.sequence);
+    }
+  });
+}
+
 TEST(Moment, FollowsItsTailIntoTheStore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
