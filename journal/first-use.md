@@ -2,7 +2,7 @@
 
 The tests all began from a lab, with a few groups. So the product was deployed from its packages and manual alone, under
 systemd, on eight fresh machines: three nodes, a host and a store; a node destroyed and replaced; the site destroyed; three new
-nodes adopting the bucket. Then every feature was timed with 405 groups, by `bench/features.py`.
+nodes adopting the bucket. Then every feature was timed with 405 groups, by `bench.features`.
 
 ## The deployment
 

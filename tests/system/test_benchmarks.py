@@ -12,9 +12,10 @@ import pytest
 from bench.streams.writes import MAGIC
 from lab.harness.mounts import CAN_MOUNT
 from lab.harness.postgres import PROGRAMS
-from lab.harness.programs import BIN, MiB, run
+from lab.harness.programs import BIN, VARVE, MiB, run
 
 ROOT = Path(__file__).parents[2]
+API = ROOT / "docs/api.md"
 
 SHORT_RUNS = [
     "aged --sizes 16 32 --only restore",
@@ -30,7 +31,7 @@ SHORT_RUNS = [
     "collection scale --writes 1000",
     "estate here --schedule 2s:1MB/s --hosts 2 --nodes 3 --journal-size 64MiB",
     "failover --each 1 --calm 1 --rate 1MB/s",
-    "features --sizes small",
+    "features --sizes small --runs 1 --store-latency 2ms-10ms",
     "first_read --writes 2000 --moments 1",
     "grey processor --nodes 3 --groups 4 --hosts 2 --rate 0.5MB/s --calm 1 --seconds 2",
     "lag --rounds 1",
@@ -81,6 +82,23 @@ def test_each_benchmark_has_a_short_run():
         if "parser_for(__doc__)" in path.read_text()
     }
     assert programs == {command.split()[0] for command in SHORT_RUNS}
+
+
+def commands_under(*family):
+    listed = run(VARVE, *family, "--help").stdout.partition("\nCommands")[2].partition("\nExamples")[0]
+    for name in re.findall(r"^  ([a-z-]+)  ", listed, re.MULTILINE):
+        yield from list(commands_under(*family, name)) or [" ".join((*family, name))]
+
+
+def test_each_command_and_route_has_a_figure_or_a_reason_why_not():
+    page = (ROOT / "docs/performance/features.md").read_text()
+    routes = re.findall(
+        r"^\| `(?:/api/v1/)?([\w/]+).*`.*\| (?:viewer|operator|admin) ", API.read_text(), re.M
+    )
+    assert "hosts" in routes and "etcd list" in (commands := list(commands_under()))
+    assert [
+        name for name in (*commands, *(f"GET {route}" for route in routes)) if f"`{name}" not in page
+    ] == []
 
 
 def test_the_reducer_alone(captures):
