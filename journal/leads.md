@@ -41,3 +41,6 @@ Other labs were running, so one may have killed a process id that had been reuse
 - A mirror follows a shortened retention at once, though its objects stay for the delay. Keeping its older catalogues readable would make that delay a defence.
 - A running cluster refuses a mirror whose closed spans are behind. Taking etcd back to the mirror's catalogues would spare the new cluster. A move also needs each node restarted.
 - A mirror's audit reads every pack's directory, and was run with ten groups and 336 MB at most. It does not scrub, and renews no Object Lock.
+- The first second of a load has a p99 of 34 to 89 ms, before writes are saved. Untried: opening the links for large frames beforehand.
+- Intents add 19,000 requests a second to a shared disk at 600 MB/s. Untried: one list for all of a host's volumes.
+- pgbench on QEMU's splitter fails in mkfs.ext4 with "Invalid argument".

@@ -233,7 +233,15 @@ Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_pres
                                   (replica.was_changed_while_away || replica.ledger.note().outside_change) &&
                                   !replica.origin.is_filling();
   if (is_present && !replica.origin.has_lost_map() && !may_have_gone_back) co_return;
-  if (!co_await is_half_filled(replica.origin)) co_return;
+  if (!co_await is_half_filled(replica.origin)) {
+    // A very small disk has no marks, and nor has a fill that an earlier format began.
+    if (is_present || replica.ledger.note().origin.stage != OriginStage::kFilling) co_return;
+    throw Error(
+        ErrorCode::kUsage,
+        "the volume's disk was half filled, and this is another, or a copy that lacks as much\nNothing "
+        "was changed. Give `--from`, with `--fill` for an empty disk. If this one is whole and holds no "
+        "point, use an empty state directory");
+  }
   throw Error(
       ErrorCode::kUsage,
       "this disk is half filled, and the map of what it lacks is lost or out of date\nNothing was "
