@@ -44,3 +44,4 @@ Other labs were running, so one may have killed a process id that had been reuse
 - The first second of a load has a p99 of 34 to 89 ms, before writes are saved. Untried: opening the links for large frames beforehand.
 - Intents add 19,000 requests a second to a shared disk at 600 MB/s. Untried: one list for all of a host's volumes.
 - pgbench on QEMU's splitter fails in mkfs.ext4 with "Invalid argument".
+- A rollback of one write takes 3 s (0.3 s in 0.2.0), and `group delete` 2 s (0.07 s in 0.3.0). Neither is traced. `mirror --once` with nothing new takes 15 s for 7 groups.
