@@ -35,7 +35,9 @@ Task<> measure(Invocation& invocation, Workload& workload) {
   if (workload.data == 0) workload.data = data;
   if (workload.nodes == 0) workload.nodes = report.nodes.size();
   if (workload.groups == 0) workload.groups = report.groups.size();
-  if (workload.reduction == 0) workload.reduction = reduction_of(report).value_or(0);
+  // The first few uploads are mostly headers, and say nothing of the data.
+  const double measured = reduction_of(report).value_or(0);
+  if (workload.reduction == 0 && measured >= 0.5) workload.reduction = measured;
   if (workload.uplink == 0) workload.uplink = invocation.config().store.uplink;
   if (workload.rate == 0 || workload.reduction == 0 || workload.uplink == 0) {
     throw Error(ErrorCode::kUsage,
