@@ -60,7 +60,7 @@ class Branch {
     return record.kind != RecordKind::kRollBack;
   }
 
-  const VolumeState& volume(VolumeId id) const { return state_.volumes.at(id); }
+  bool has_whole(VolumeId id) const { return state_.volumes.contains(id) && is_whole(state_.volumes.at(id)); }
 
  private:
   GroupState state_;
@@ -73,6 +73,7 @@ class Salvage {
         leader_(leader),
         copy_(std::move(copy)),
         gap_began_(leader.head().gaps.back().from),
+        last_point_(leader.head().before_outages(gap_began_)),
         cluster_(context.rpc, {context.directory.address_of(context.self)}),
         archive_(bucket, kMemory),
         source_(archive_, leader.group().name, &cluster_) {
@@ -110,19 +111,21 @@ class Salvage {
     Session session;
     WriteId last_write;
     Moment* base = nullptr;
+    bool ends_whole = false;  // After the copy's last record.
   };
 
   Task<> read_branch(std::function<Task<>(Record, bool is_whole)> take) {
     Branch branch(copy_.parting);
     const auto follow = [&](Record record) -> Task<> {
       if (!branch.take(record) || !parts_.contains(record.volume)) co_return;
-      const bool leaves_it_whole = is_whole(branch.volume(record.volume));
+      const bool leaves_it_whole = branch.has_whole(record.volume);
       co_await take(std::move(record), leaves_it_whole);
     };
     co_await read_copy(context_, leader_.group().id, copy_, held_, follow, [&](Position, bool is_hole) {
       if (!is_hole) throw Error(ErrorCode::kUnavailable, "{} cannot read its journal", copy_.holder.node);
       return std::vector<Record>();
     });
+    for (auto& [id, part] : parts_) part.ends_whole = branch.has_whole(id);
   }
 
   // A volume that was changed between the parting and the gap has a newer point already.
@@ -140,16 +143,19 @@ class Salvage {
     }
   }
 
-  // The later of the two. Retention keeps the gap's start, so that is used wherever they are the same.
+  // The later of the parting and the last point, unless that would leave the volume half copied. Retention
+  // keeps the last point, so that is used wherever they are the same.
   Task<> open_bases() {
     for (auto& [id, part] : parts_) {
       const auto end = copy_.parting.volumes.find(id);
-      const bool is_later = end != copy_.parting.volumes.end() && end->second.written_at > gap_began_;
+      const bool is_usable =
+          end != copy_.parting.volumes.end() && (end->second.is_whole || owed_.contains(id));
+      const bool is_later = is_usable && end->second.written_at > last_point_;
       std::unique_ptr<Moment>& base = is_later ? at_parting_ : at_gap_;
-      const Mark mark = is_later ? Mark{.position = copy_.parting.position} : Mark{gap_began_};
+      const Mark mark = is_later ? Mark{.position = copy_.parting.position} : Mark{last_point_};
       if (!base) base = co_await Moment::open(source_, mark);
-      if (!base->volumes().contains(id))
-        throw Error(ErrorCode::kUnavailable, "a volume that was added inside the gap has yet to be copied");
+      if (!base->volumes().contains(id) || (!is_usable && last_point_ < leader_.head().first_point))
+        throw Error(ErrorCode::kUnavailable, "a volume that is in no point has yet to be copied");
       part.base = base.get();
     }
   }
@@ -215,8 +221,20 @@ class Salvage {
     leader_.append(std::move(record));
   }
 
-  // Their hosts wrote on inside the gap. So beside another volume's later writes, the moment is one that only
-  // an operator who gives them up may have.
+  // Whether one volume has writes that were made after some that another lacks, since hosts write on inside a
+  // gap. A volume that is in doubt since the parting has only got its own lost writes back.
+  bool is_torn(const GroupState& state) const {
+    const Timestamp parted = copy_.parting.time;
+    const Position newest = std::ranges::max(owed_ | std::views::values);
+    return std::ranges::any_of(state.volumes, [&](const auto& entry) {
+      const auto& [id, volume] = entry;
+      if (parts_.contains(id))
+        return !parts_.at(id).ends_whole && (!owed_.contains(id) || owed_.at(id) < newest);
+      return volume.written_at > parted && (volume.doubt == Doubt::kNone || volume.doubted_since > parted);
+    });
+  }
+
+  // A torn moment is only for an operator who gives the lost hosts up.
   Task<> part_gap() {
     co_await leader_.amend([this](GroupState& state) {
       require_all_unchanged();
@@ -224,10 +242,7 @@ class Salvage {
       state.gaps.back().to = state.time;
       state.gaps.push_back({.from = state.time});
       insert_stretch(state.unproven, moment);
-      const auto has_gone_on = [this](const VolumeState& volume) {
-        return !is_in_gap(volume) && volume.doubt == Doubt::kNone && volume.written_at > copy_.parting.time;
-      };
-      if (std::ranges::none_of(state.volumes | std::views::values, has_gone_on)) return true;
+      if (!is_torn(state)) return true;
       for (const auto& [id, part] : parts_) insert_stretch(state.withheld[state.volumes.at(id).host], moment);
       return true;
     });
@@ -239,6 +254,7 @@ class Salvage {
   Leader& leader_;
   UnheardCopy copy_;
   Timestamp gap_began_;
+  Timestamp last_point_;  // Earlier, if the gap began inside a step, a rollback or a first copy.
   ClusterClient cluster_;
   Archive archive_;
   Source source_;

@@ -20,6 +20,7 @@ struct Story {
     co_await host.scribble(10);
     co_await sleep_for(1s);
     host.kill();
+    if (host.second_primary) co_await write_in_gap("w");
     co_await sleep_for(1s);
     before = host.primary->content();
     saved.assign(before.view().begin(), before.view().end());
@@ -47,7 +48,9 @@ struct Story {
     co_return (co_await load<Placement>(*kv, placement_key(log.group.id))).value;
   }
 
-  Task<VolumeView> describe() { return client.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 30s); }
+  Task<VolumeView> describe(std::string volume = "v") {
+    return client.call_leader("g", DescribeVolumeRequest{.volume = std::move(volume)}, 30s);
+  }
 
   Task<> report_loss() {
     VolumeView view = co_await describe();
@@ -58,27 +61,31 @@ struct Story {
   }
 
   // Over some of the lost writes and beside them, with a new size.
-  Task<> write_in_gap() {
-    const VolumeState last = (co_await describe()).state;
-    const AttachRequest request{
-        .volume = "v", .session = {estate.world.random()}, .replaces = last.session, .lineage = last.lineage};
+  Task<> write_in_gap(std::string volume = "v") {
+    const VolumeState last = (co_await describe(volume)).state;
+    const AttachRequest request{.volume = volume,
+                                .session = {estate.world.random()},
+                                .replaces = last.session,
+                                .lineage = last.lineage};
     Attachment feed(client, co_await client.call_leader("g", request, 30s));
+    if (last.phase == VolumePhase::kProtected) feed.append(make_record(RecordKind::kLapse));
     feed.append(make_write(30 * kKiB, estate.noise(300 * kKiB)));
     feed.append(make_zero(512 * kKiB, 200 * kKiB));
     co_await feed.wait_until_saved(feed.append(make_resize(estate.world.chance(0.5) ? kMiB : 3 * kMiB)));
   }
 
-  Task<> expect_latest(Bytes content, bool is_unproven) {
-    const Position news = (co_await estate.state()).last_news;
-    while ((co_await estate.admin.call_leader("g", LogStatusRequest{}, 30s)).released < news)
+  Task<> expect_latest(Bytes content, bool is_unproven, std::string volume = "v") {
+    const GroupState state = co_await estate.state();
+    const VolumeId id = state.find_volume(volume).value();
+    while ((co_await estate.admin.call_leader("g", LogStatusRequest{}, 30s)).released < state.last_news)
       co_await sleep_for(1s);
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     for (ClusterClient* cluster : {&estate.admin, static_cast<ClusterClient*>(nullptr)}) {
       Source source(archive, "g", cluster);
       const Timestamp time = co_await resolve_point(source, Latest{});
       const auto moment = co_await Moment::open(source, {time});
-      const auto& [id, shape] = *moment->volumes().begin();
-      EXPECT_TRUE(co_await moment->read(id, 0, shape.size) == content) << "a saved write is lost";
+      EXPECT_TRUE(co_await moment->read(id, 0, moment->volumes().at(id).size) == content)
+          << volume << " is wrong";
       EXPECT_EQ(caveats_of(source, Latest{}, time).is_unproven, is_unproven);
     }
   }
@@ -186,19 +193,68 @@ TEST(Salvage, TheyAlsoComeBackAfterALaterEpochHasLostEveryCopy) {
 }
 
 TEST(Salvage, BesideAnotherHostsLaterWritesTheyWaitUntilTheirsIsGivenUp) {
+  for (const bool is_doubted_later : {false, true}) {
+    tell([&](Story& story, Estate& estate) -> Task<> {
+      TestHost& other = story.other.emplace(estate, kSize, "other");
+      other.volume_name = "w";
+      co_await story.begin();
+      co_await story.report_loss();
+      co_await story.write_in_gap();
+      co_await other.scribble(10);
+      co_await estate.start_node(story.log.leader);
+      const NodeName leader = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader;
+      if (is_doubted_later) {
+        other.kill();
+        estate.machines.at(leader).node.reset();
+      }
+      co_await sleep_for(80s);
+      co_await story.expect_latest(story.before, false);
+      co_await estate.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
+      if (is_doubted_later) co_await estate.start_node(leader);
+      if (is_doubted_later) co_await sleep_for(80s);
+      co_await story.expect_salvaged();
+    });
+  }
+}
+
+TEST(Salvage, AVolumeThatWasHalfCopiedAtTheFailoverGoesBackToItsLastPoint) {
   tell([](Story& story, Estate& estate) -> Task<> {
-    TestHost& other = story.other.emplace(estate, kSize, "other");
-    other.volume_name = "w";
+    story.host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, 2 * kMiB);
     co_await story.begin();
     co_await story.report_loss();
-    co_await story.write_in_gap();
-    co_await other.scribble(10);
     co_await estate.start_node(story.log.leader);
     co_await sleep_for(80s);
+    co_await story.expect_latest(story.host.second_primary->content(), false, "w");
     co_await story.expect_latest(story.before, false);
     co_await estate.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
     co_await story.expect_salvaged();
+    co_await story.expect_latest(story.host.second_primary->content(), true, "w");
   });
+}
+
+TEST(Salvage, AHostThatWasOnlyCutOffGetsNoErrorAndIsCopiedAgain) {
+  for (const GroupPolicy& policy : {GroupPolicy{}, kGapPolicy}) {
+    const auto body = [](Story& story, Estate& estate) -> Task<> {
+      co_await story.begin();
+      co_await story.report_loss();
+      story.host.options.copy_rate = 20 * kKiB;
+      co_await story.host.start();
+      co_await story.host.scribble(5);
+      co_await sleep_for(2s);
+      story.host.cut_off();
+      const Promise<> written;
+      Scope writing;
+      writing.spawn(deliver(story.host.scribble(5), written));
+      co_await estate.start_node(story.log.leader);
+      co_await sleep_for(80s);
+      EXPECT_EQ((co_await estate.state()).gaps.size(), 2U) << "nothing was salvaged";
+      estate.network.heal();
+      co_await written.get();
+      co_await story.host.scribble(5);
+      co_await story.host.expect_mirrored();
+    };
+    tell(body, policy);
+  }
 }
 
 // The host's primary lacks the unseen writes, as one that was restored from `latest` does.
