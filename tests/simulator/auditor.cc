@@ -176,7 +176,8 @@ Task<> Auditor::check_reported_lag() {
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
               ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
-               (may_lack_writes(target.window) || may_be_taken_back(*status->shipped_until))),
+               (may_lack_writes(target.window) || may_be_taken_back(*status->shipped_until))) ||
+              (error->code() == ErrorCode::kInGap && may_seem_to_lack_writes(*status->shipped_until)),
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
 }
 
@@ -277,12 +278,15 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   const ErrorCode code = error->code();
   const bool is_mistimed =
       std::holds_alternative<Timestamp>(target.point) && is_inside(unplaced_times(final_), label);
-  const bool is_excused = (code == ErrorCode::kInGap && in_gap) ||
-                          (code == ErrorCode::kNotRetained && is_mistimed) ||
-                          (code == ErrorCode::kNotRetained &&
-                           (too_early || (label != final_.time && may_have_expired(target)))) ||
-                          (code == ErrorCode::kNotFound && may_have_expired(target)) ||
-                          (code == ErrorCode::kDamaged && is_damaged);
+  const bool is_newest = std::holds_alternative<Latest>(target.point) ||
+                         (label == final_.time && std::ranges::none_of(restored_, [&](const Restored& one) {
+                            return one.label > label;
+                          }));
+  const bool is_excused =
+      (code == ErrorCode::kInGap && in_gap) || (code == ErrorCode::kNotRetained && is_mistimed) ||
+      (code == ErrorCode::kNotRetained && (too_early || (!is_newest && may_have_expired(target)))) ||
+      (code == ErrorCode::kNotFound && may_have_expired(target)) ||
+      (code == ErrorCode::kDamaged && is_damaged);
   require(is_excused, "with no fault left, {}@{}{} was refused: {}", group_.name, target.name,
           from_store ? " from the store" : "", error->what());
 }
@@ -421,6 +425,7 @@ void Auditor::require_no_later_point(const Restored& restored, const std::string
     // A catalogue that came too late for an adopter can be read until that has published its own.
     if (estate_.excuses.is_adopted && later.window.to >= shipped_) continue;
     require(may_lack_writes(later.window) || may_be_taken_back(other.label) ||
+                may_seem_to_lack_writes(other.label) ||
                 (estate_.plan.short_memory && later.window.from <= restored.ended - group_.policy.keep_all),
             "{} is held back to before {}, which was restored at {}", what, later.name,
             clock_text(other.began));

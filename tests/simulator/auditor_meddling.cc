@@ -34,23 +34,25 @@ bool Auditor::may_be_taken_back(Timestamp label) const {
   });
 }
 
-// After a blackout, another's write looks like one that every journal has lost. That may cost only unproven
-// moments: those from one that was served as such, for as long as the host that was meddled with stayed down.
-// After a failover with a silent copy, the moment itself must have been served so.
+// After a blackout, or a failover with a silent copy, another's write looks like one that the journals have
+// lost. That may cost only moments that were never served as exact, and that were called unproven in one
+// stretch with a moment of that host's downtime. After a blackout the stretch lasts until the meddling.
 bool Auditor::may_seem_to_lack_writes(Timestamp label) const {
-  const auto was_served = [&](bool as_unproven, Timestamp from) {
-    if (as_unproven && from <= label && estate_.excuses.called_unproven[group_.name].contains(label))
-      return true;
-    return std::ranges::any_of(restored_, [&](const Restored& one) {
-      return one.is_unproven == as_unproven && from <= one.label && one.label <= label;
-    });
-  };
-  return (estate_.excuses.stopped_nodes.size() >= 2 || was_served(true, label)) &&
-         !was_served(false, label) && std::ranges::any_of(volumes_, [&](const Application* volume) {
-           const std::optional<Meddling>& meddling = volume->meddling;
-           return meddling && meddling->down_since && label < meddling->at &&
-                  was_served(true, *meddling->down_since);
-         });
+  const auto is_exact = [&](const Restored& one) { return !one.is_unproven && one.label == label; };
+  if (std::ranges::any_of(restored_, is_exact)) return false;
+  const bool was_blackout = estate_.excuses.stopped_nodes.size() >= 2;
+  Windows stretches = estate_.excuses.called_unproven[group_.name];
+  for (const Restored& one : restored_) {
+    if (one.is_unproven) stretches.push_back({one.label, one.label});
+  }
+  return std::ranges::any_of(volumes_, [&](const Application* volume) {
+    const std::optional<Meddling>& meddling = volume->meddling;
+    return meddling && meddling->down_since && label < meddling->at &&
+           std::ranges::any_of(stretches, [&](Window stretch) {
+             return stretch.to >= *meddling->down_since && stretch.from <= label &&
+                    (was_blackout || label <= stretch.to);
+           });
+  });
 }
 
 // History must come to equal every primary, and only a hidden change may need an operator for that.

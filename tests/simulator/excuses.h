@@ -89,8 +89,9 @@ struct Excuses {
   // marked as unproven.
   std::map<std::string, Timestamp> unheard_since;
 
-  // By group: moments that a restore has warned of, also if it was then cut short.
-  std::map<std::string, std::set<Timestamp>> called_unproven;
+  // By group: stretches that a restore has warned of, also if it was then cut short, or that the log listed
+  // just before a host was meddled with.
+  std::map<std::string, Windows> called_unproven;
 
   Windows objects_away;  // A reader may then fail, but never be wrong.
   Windows old_buckets;   // A reader with only the bucket then has no way to know of later moments.

@@ -70,6 +70,9 @@ Task<Meddler::Snapshot> Meddler::cut_off_after_a_snapshot(HostMachine& host) {
 Task<std::optional<Timestamp>> Meddler::detached_at(const Application& application) {
   const auto view = co_await estate_.attempt(estate_.admin.call_leader(
       application.group.name, DescribeVolumeRequest{.volume = application.plan.name}, 1s));
+  if (view && view->state.doubt != Doubt::kNone)
+    estate_.excuses.called_unproven[application.group.name].push_back(
+        {view->state.doubted_since + 1ns, view->time});
   if (!view || view->state.session == Session{} || view->state.attached) co_return std::nullopt;
   co_return view->state.clean_at;
 }

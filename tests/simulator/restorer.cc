@@ -81,7 +81,12 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
   if (!from_store) source.pin();
   RestoredPoint restored{co_await resolve_point(source, point)};
   restored.caveats = caveats_of(source, point, restored.label);
-  if (restored.caveats.is_unproven) estate.excuses.called_unproven[group].insert(restored.label);
+  if (restored.caveats.is_unproven) {
+    const std::vector<Outage> unproven = source.newest_state().unproven_stretches();
+    const Outage* stretch = find_outage(unproven, restored.label);
+    estate.excuses.called_unproven[group].push_back(
+        {stretch == nullptr ? restored.label : stretch->from + 1ns, restored.label});
+  }
   restored.resolved = estate.world.true_time();
   if (!from_store) co_await source.hold(restored.label);
   try {
