@@ -295,7 +295,12 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
     if (decide_for(outside, most - offset_, least - offset_)) offset = most;
     if (decide_for(outside, least - offset_, most - offset_)) offset = least;
   }
+  const Duration own = round.at(self_).offset;
+  const Duration margin = margin_;
   move_to(offset, round);
+  // Its own clock is read with no round trip. So if that has lost a tie, a slow answer must not hide the
+  // dispute.
+  if ((own == least || own == most) && lead_of(own) == 0s) margin_ = std::min(margin_, margin);
   if (is_held) least = most = offset_;  // It may have been sharpened, and is no rival of its former self.
   if (has_changed()) {
     ++reading_.version;
@@ -306,7 +311,6 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
   }
   dispute_ = {};
   if (reading_.least != 0s || reading_.most != 0s) {
-    const Duration own = round.at(self_).offset;
     dispute_ =
         own - std::ranges::max(offsets_in(round), {}, [&](Duration other) { return abs(own - other); });
   }

@@ -694,6 +694,49 @@ TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {
   });
 }
 
+TEST(KnownIssue, ALostLeaderWithASlowClockCostsTheTimesBeforeIt) {
+  expect_known_issue("a right time is refused", [](bool is_lost) {
+    with_spells([&](Spells& test) -> Task<> {
+      LogCluster& cluster = test.cluster;
+      for (const NodeName& node : test.nodes) cluster.kill(node);
+      cluster.machine("n1").process.shift_wall_clock(-10min);
+      for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+      co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 1min);
+      co_await test.write();
+      if (is_lost) cluster.kill("n1");
+      cluster.machine("n1").process.shift_wall_clock(10min);
+      co_await cluster.start("n3");
+      co_await test.pass();
+      EXPECT_FALSE(co_await test.refuses(test.before)) << "a right time is refused";
+    });
+  });
+}
+
+// The paused node's answer is so slow that its error is less than the round trip.
+TEST(Log, ALeaderThatStartsBesideOnePausedNodeMislabelsNothing) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        LogCluster& cluster = test.cluster;
+        for (const NodeName node : {"n1", "n3"}) cluster.kill(node);
+        sim::Process& paused = cluster.machine("n2").process;
+        paused.pause();
+        co_await sleep_for(100ms);
+        co_await cluster.start("n1");
+        co_await sleep_for(300ms);
+        paused.hold_steady_clock_back(380ms);
+        paused.shift_wall_clock(-380ms);
+        paused.resume();
+        co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+        co_await test.write();
+        paused.shift_wall_clock(380ms);
+        co_await cluster.start("n3");
+        const Timestamp later = co_await test.pass();
+        for (const Timestamp time : {test.before, later}) EXPECT_FALSE(co_await test.refuses(time));
+        co_await test.expect_true_labels();
+      },
+      4);
+}
+
 TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {
   with_spells(
       [&](Spells& test) -> Task<> {
