@@ -73,8 +73,11 @@ uint64_t Ledger::begin_save() {
 }
 
 Task<> Ledger::get_ahead() {
-  if (!note_.ahead || !note_.found_loss) ++version_;
-  note_.ahead = note_.found_loss = true;
+  // A bypass is dated, so its gap need not begin where a doubt did.
+  const bool found_loss = note_.found_loss || !note_.went_alone || !note_.may_bypass || note_.max_stall;
+  if (!note_.ahead || note_.found_loss != found_loss) ++version_;
+  note_.ahead = true;
+  note_.found_loss = found_loss;
   co_await wait_until_saved(version_);
 }
 

@@ -32,6 +32,7 @@ Task<> Protection::until_log_answers() {
 void Protection::go_alone() {
   if (!takes_writes()) return;
   if (!note_.went_alone) note_.went_alone = replica_.clean_now();
+  replica_.ledger.begin_save();  // The first write waits for it.
   replica_.path.go_alone();
   changed_.notify();
 }

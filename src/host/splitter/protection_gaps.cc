@@ -16,6 +16,9 @@ constexpr Duration kShortestCalm = 2s;
 constexpr Duration kLongestCalm = 32s;
 constexpr Duration kSoon = 5min;
 
+// What a disk that supersedes another wrote alone says nothing of that one's history.
+bool has_left_this_history(const Note& note) { return note.went_alone && note.synced.position != Position{}; }
+
 }  // namespace
 
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
@@ -27,6 +30,8 @@ bool Protection::admit_differences(VolumeView& view) {
   // Its note shows a bypass too, in case that file is lost.
   const bool shows_bypass =
       note_.went_alone && view.state.may_bypass && view.state.phase == VolumePhase::kProtected;
+  // A log that does not know of the right takes no date.
+  if (has_left_this_history(note_) && !view.state.may_bypass) note_.found_loss = true;
   if (differs) lapse(shows_bypass ? std::optional(view.state.clean_at) : std::nullopt);
   if (view.state.size != size) {
     log_->append(make_resize(size));
@@ -45,7 +50,8 @@ void Protection::open_gap() {
 void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
-  details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
+  details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone &&
+                         !has_left_this_history(note_) && !note_.found_loss;
   has_found_difference_ = has_found_difference_ || (note_.outside_change && !note_.origin.is_new);
   const OriginDisk& origin = replica_.origin;
   details.is_unchecked = origin.is_checking();

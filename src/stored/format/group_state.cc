@@ -131,6 +131,7 @@ void suspect_silence(GroupState& state, const VolumeState& volume) {
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
   if (details.bypassed_at) hold_bypassers_from(state, volume, *details.bypassed_at);
+  if (details.bypassed_at && volume.given_up) details.found_loss = true;  // No hold applies to it.
   if (details.cannot_vouch) withhold(state, volume, time);
   if (!details.outside_change) stop_expecting(state, volume, time + 1ns);
   if (volume.phase != VolumePhase::kFirstCopy) {

@@ -261,6 +261,67 @@ TEST(Bypass, AtAStartIsAGapThoughTheDeadSplittersLastRecordArrivesLate) {
   });
 }
 
+void expect_gap_from_the_bypass(bool restarts, bool is_given_up) {
+  simulate([=](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.cut_off();
+    if (restarts) host.kill();
+    co_await sleep_for(1s);
+    const NodeName leader = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader;
+    estate.machines.at(leader).node.reset();
+    co_await sleep_for(5s);
+    const Timestamp unproven = co_await Estate::moment();
+    const Bytes content = host.primary->content();
+    Scope starting;
+    if (restarts) starting.spawn(host.start());
+    EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
+    co_await starting.join();
+    co_await host.scribble(1);
+    const Timestamp inside = co_await Estate::moment();
+    if (is_given_up) {
+      for (auto& [name, machine] : estate.machines) machine.node.reset();
+      for (const auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+      const GiveUpRequest request{.host = "host"};
+      EXPECT_THAT(co_await estate.admin.call_leader("g", request, 30s), ElementsAre(HasSubstr("v")));
+    }
+    estate.network.heal();
+    co_await sleep_for(20s);
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+    if (is_given_up) co_return;
+    EXPECT_TRUE(co_await estate.restore(unproven) == content);
+  });
+}
+
+TEST(Bypass, TakesNoEarlierUnprovenMomentBack) {
+  for (const bool restarts : {false, true}) expect_gap_from_the_bypass(restarts, false);
+}
+
+TEST(Bypass, IsAGapThoughItsHostWasGivenUp) {
+  for (const bool restarts : {false, true}) expect_gap_from_the_bypass(restarts, true);
+}
+
+TEST(Bypass, IsAGapThoughThePowerFailsRightAfterItsFirstWrite) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.kill();
+    host.cut_off();
+    Scope starting;
+    starting.spawn(host.start());
+    EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
+    co_await starting.join();
+    co_await host.scribble(1);
+    host.power_cut();
+    const Timestamp inside = co_await Estate::moment();
+    estate.network.heal();
+    co_await host.start();
+    co_await sleep_for(20s);
+    co_await host.expect_mirrored();
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+  });
+}
+
 enum class Past : uint8_t { kPlain, kInBypass, kOnAnotherMachine };
 
 void expect_refusal_after_going_back(Past past, void (TestHost::*crash)()) {
