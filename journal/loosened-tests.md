@@ -364,3 +364,24 @@ Another model read the replacement, `fa301835`, and ran nothing. It is not accep
 
 Both holes were then closed: only a write has a flight, and the allowance counts from the earlier of the label and the time that was asked for, and ends where the restore began. A third model read that step, ran nothing, and accepts it. Both holes are closed, the early end of the window never moves, and a bookmark or `latest` must still fit its own window.
 A write's flight includes any stall, and counts in the whole of a seed with one wrong clock. That is wider than the old 20 ms, but it is what the manual promises. The table's third row stands.
+
+## Changes before 0.4.0
+
+A model that had written none of these read them.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator dates a snapshot by a new owner only if that came before the next start | Accepted. The splitter had read the file's times by then. The gap is still due by the end of that start |
+| It counts another program's write as saved only after its sync | Accepted. A start that undoes such a write still fails, since no start may write |
+| `Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash` kills where it cut the power | Right for the new promise, but no test cut the power before a second process had saved the note again. `Bypass.IsAGapThoughThePowerFailsRightAfterItsFirstWrite` does |
+| Two limits of a bypass | Accepted. Each rests on histories with the same messages and disks, given that a dead host costs no moment. A hypervisor's generation id could narrow the second, but not close it |
+| The lab crashes a host without waiting for its intents to rest | Accepted. They are synced and are not put back, so the fault is lawful, and it comes sooner |
+| `RebuildVersions.*` let a pack's last key be written twice | Wider than needed. Only the test of that now allows it |
+| A refused adoption may leave a roll call's answer | Accepted. An answer is a copy of its question, which has a nonce. The question must still be gone |
+
+That reader then changed two of the simulator's judges, and nobody else has read those yet.
+
+| Seeds | The judge asked | It asks now |
+| --- | --- | --- |
+| 3413 of `3c9451b1` | That the label of the last audit never expires. It meant `latest`, but a standby had stopped at that very label | The same, until a later moment has been restored. `latest` is never excused |
+| 3574 and 6905 of it, and 12671 of `bb838dac` | That a moment which another program's write takes back had itself been sampled as unproven while its host was down, or followed one that had | That it lies in a stretch that was called unproven up to that downtime, by a restore or by the log just before the meddling. It must never have been served as exact. All three checks for lost points use this |

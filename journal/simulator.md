@@ -189,11 +189,26 @@ error. The model found no bug in the real protocol. It does show that each of fi
 
 ## Right moments that are refused
 
-Two seeds of `3c9451b1` were traced from their logs and the code. In both the judge is right, and the product refuses too much. Neither is mended, and neither has a test.
+**A lost leader with a slow clock**, seed 8059 of `3c9451b1`, is open. With the third node away, a node restarted with its clock 622 s slow, and led for some seconds. A log that is ahead of its clock refuses the times that the clock shows again.
+If that leader is lost, nothing says how far its clock came, so the ten minutes before the fault are refused for good: `KnownIssue.ALostLeaderWithASlowClockCostsTheTimesBeforeIt`.
+The next leader's clock would bound that, but only if the log's own time was right. After fast clocks were mended it is not, and wrong times would be served. So we left it.
 
-| Seed | What happens | Cause |
-| --- | --- | --- |
-| 8059 | The ten minutes before a fault are refused for good | With the third node away, a node restarted with its clock 622 s slow, and led for some seconds. A log that is ahead of its clock refuses the times that the clock shows again. If that leader is lost, nothing says how far its clock came, so all are refused |
-| 7649 | A moment that was served as unproven falls into the gap of a bypass that was ordered 4 s after it | The host had crashed before that moment, was bypassed as it started, and restarted again before it reported. The gap begins at its last record |
+**A bypass in a doubt**, seeds 6765 and 7649, is mended. Its gap took back the unproven moments since the host's last record. We first blamed the host's second restart, but seed 10573 of `bb838dac` lost a bookmark so with a splitter that ran throughout.
+Every write that was made alone set `found_loss`, which begins a gap where the doubt did. A `gap` group needs that, since nothing dates its going alone. A bypass has a date.
+
+| Option | |
+| --- | --- |
+| Leave it, since the gap's start has the same bytes | It costs bookmarks |
+| Clear the flag in the report, unless all of the volume is dirty | A small volume is all dirty after any restart |
+| A second flag in the note | Exact, but it changes what is stored |
+| **Do not set it in a bypass** | Built. It is set after all if the log does not know of the right, or has given the host up, since the date holds nothing then |
+
+The tests are `Bypass.TakesNoEarlierUnprovenMomentBack` and `Bypass.IsAGapThoughItsHostWasGivenUp`.
 
 A standby was once seen to take an unproven moment. That is no fault: it follows `latest`, which may be unproven, and its status and `varve recover` repeat the warning. Its page had said otherwise.
+
+## A slow answer hid a dispute
+
+Seed 12171 of `bb838dac` restored writes that were sent 65 ms after the time asked for, with no warning. One node was dead, and one stood still while the third started. Its answer took 262 ms, and showed a clock that was at least 94 ms behind.
+A node with no time of its own gives a tie to the earlier clock. It then took its time to be known only to within that round trip, so its own clock seemed to agree, and no dispute was noted. The way back passed for a sharpening.
+But its own clock is read with no round trip, so the difference was proven. The dispute now stands: `Log.ALeaderThatStartsBesideOnePausedNodeMislabelsNothing`.

@@ -307,6 +307,18 @@ It costs about 350 lines, and some 20 bytes for each volume in the placement whi
 A host that is cut off for a minute inside such a gap begins its copy again, even if the silent copy's extra records were never acknowledged: nothing tells which they are.
 The simulator's hosts are away for less than a minute, so its seeds do not reach a salvage.
 
+### A second reading
+
+Another model read it for wrong moments, and found two. Each has a test that failed.
+
+| Fault | The rule now |
+| --- | --- |
+| A volume that was being copied at the failover went back to the parting. So `latest` had it half copied, beside a sibling's later writes, with only the mark *unproven* | The parting is a base only for a volume that was whole there, or that the copy's records make whole. Any other goes back to its last point, and the moment is withheld |
+| Any doubt on another host's volume was taken to mean that it had only got its own lost writes back. So a later failover let a torn moment through | Only a doubt that began by the parting means that |
+
+A host that is only cut off gets no error, in either policy, and history comes to equal its primary: `Salvage.AHostThatWasOnlyCutOffGetsNoErrorAndIsCopiedAgain`. It pays with a full copy.
+By reading, so may a live host after the nodes were down for a minute, since the silence counts from its last record and not from the leader's start.
+
 ## What a salvage leaves
 
 `KnownIssue.ARecoveryBeforeTheSalvageDropsTheSilentCopysWrites` shows the first, and the others were found by reading. The moments are refused in each.

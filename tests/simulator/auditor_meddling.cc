@@ -48,10 +48,12 @@ bool Auditor::may_seem_to_lack_writes(Timestamp label) const {
   return std::ranges::any_of(volumes_, [&](const Application* volume) {
     const std::optional<Meddling>& meddling = volume->meddling;
     return meddling && meddling->down_since && label < meddling->at &&
-           std::ranges::any_of(stretches, [&](Window stretch) {
-             return stretch.to >= *meddling->down_since && stretch.from <= label &&
-                    (was_blackout || label <= stretch.to);
-           });
+           std::ranges::any_of(
+               stretches,
+               [&](Window stretch) {
+                 return stretch.to >= *meddling->down_since && stretch.from <= label &&
+                        (was_blackout || label <= stretch.to);
+               });
   });
 }
 

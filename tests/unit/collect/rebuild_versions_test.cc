@@ -9,13 +9,13 @@ namespace {
 enum class Harm : uint8_t { kLoss, kRottenFrame, kRottenDirectory };
 constexpr std::array kHarms = {Harm::kLoss, Harm::kRottenFrame, Harm::kRottenDirectory};
 
-// One pack, of which a pinned bookmark needs half. No key of a pack but its last may be written twice.
+// One pack, of which a pinned bookmark needs half. No key of a pack may be written twice.
 class Story {
  public:
   Story(Site& its_site, sim::SimStore& its_store) : site(its_site), store(its_store) {
-    store.observe([written = std::set<std::string>()](const std::string& put,
-                                                      const std::optional<Bytes>& content) mutable {
-      if (content && put.starts_with("packs/") && !put.ends_with(fmt::format(".{}", kMaxPackVersion)))
+    store.observe([again = may_be_written_again, written = std::set<std::string>()](
+                      const std::string& put, const std::optional<Bytes>& content) mutable {
+      if (content && put.starts_with("packs/") && put != *again)
         EXPECT_TRUE(written.insert(put).second) << put;
     });
   }
@@ -84,6 +84,7 @@ class Story {
     return stored;
   }
 
+  std::shared_ptr<std::string> may_be_written_again = std::make_shared<std::string>();
   Site& site;
   sim::SimStore& store;
   PackId pack;
@@ -185,6 +186,7 @@ TEST(RebuildVersions, HealingStoresTheLastAgainAndAnEarlierUploadOfItMayLandLate
       co_await story.expect_cure();
     }
     const std::string key = pack_key(story.pack, kMaxPackVersion);
+    *story.may_be_written_again = key;
     const Bytes earlier = story.store.objects().at(key);
     for (const Harm harm : kHarms) {
       story.harm(harm);
