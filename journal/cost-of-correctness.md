@@ -77,3 +77,5 @@ The same method, after about thirty more. Each run then also sent two captures o
 
 Reduction is unchanged on these two streams. Every other median but LevelDB's lag is worse: by 8 to 10% for the four loads, whose ranges overlap, and by 0.2 s for the restore.
 Shipping (0.9 s), the logs' lag (2 s) and CPU (8%) are worse in every run. We have not traced which fixes cost that.
+
+The restore's loss was [traced later](every-feature.md#why-a-small-restore-from-the-store-became-slower), and most of it won back.

@@ -12,6 +12,7 @@ namespace varve::mirror {
 namespace {
 
 constexpr size_t kObjectsAtOnce = 32;
+constexpr size_t kWalksAtOnce = 16;
 constexpr size_t kReadMemory = 64 * kMiB;
 constexpr size_t kPiecesInRead = 100'000;
 
@@ -99,24 +100,44 @@ Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after
   co_await read();
 }
 
-// Only a walk knows where the blocks of an object lie, so it is the walk that verifies them.
-Task<> Copier::copy_timeline(Timeline timeline, std::optional<Timeline> after, bool despite_losses) {
-  // The walk cannot go on without these.
+// A walk cannot go on without these.
+Task<> Copier::provide_values(const Timeline& timeline, const std::optional<Timeline>& after) {
   ObjectSet values;
   if (timeline.points) values.add(*timeline.points);
   for (const PageRef& page : timeline.pages) {
     if (after && std::ranges::count(after->pages, page.id, &PageRef::id) == 0) values.add(page.id);
   }
   co_await for_each_object(values, kObjectsAtOnce, [&](ObjectId id) { return provide_value(id); });
+}
 
+// Only a walk knows where the blocks of an object lie, so it is the walk that verifies them.
+Task<Copier::Losses> Copier::walk(const Timeline& timeline, const std::optional<Timeline>& after) {
   const auto mark = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+    const auto alone = co_await marking_.acquire();
     co_await offload(Pool::kCompute, [&] { marks_.add(pieces); });
   };
+  Losses lost;
+  const auto note = [&](const Loss& loss) { lost.emplace(loss.object, loss.what); };
+  co_await walk_since({*this, route_.to.key}, timeline, after,
+                      {.pieces = mark, .reads_all = true, .lost = note});
+  co_return lost;
+}
+
+// An object on trial is judged by one walk, so the timelines that need mending go one by one.
+Task<> Copier::copy_timelines(const std::vector<Timeline>& timelines) {
+  const std::optional<Timeline> nothing;
+  std::set<size_t> to_mend;
+  co_await parallel_for(timelines.size(), kWalksAtOnce, [&](size_t index) -> Task<> {
+    co_await provide_values(timelines[index], nothing);
+    if (!(co_await walk(timelines[index], nothing)).empty()) to_mend.insert(index);
+  });
+  for (const size_t index : to_mend) co_await copy_timeline(timelines[index], nothing);
+}
+
+Task<> Copier::copy_timeline(Timeline timeline, std::optional<Timeline> after, bool despite_losses) {
+  co_await provide_values(timeline, after);
   for (std::set<ObjectId> tried;;) {
-    std::map<ObjectId, std::string> lost;
-    const auto note = [&](const Loss& loss) { lost.emplace(loss.object, loss.what); };
-    co_await walk_since({*this, route_.to.key}, timeline, after,
-                        {.pieces = mark, .reads_all = true, .lost = note});
+    const Losses lost = co_await walk(timeline, after);
     for (const auto& [id, content] : std::exchange(on_trial_, {})) {
       if (!lost.contains(id)) co_await store(id, content);
     }

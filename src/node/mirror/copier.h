@@ -45,6 +45,9 @@ class Copier : ReadingStore {
   // kDamaged if it cannot be walked, or unless `despite_losses` if neither bucket has one of them.
   Task<> copy_timeline(Timeline timeline, std::optional<Timeline> after, bool despite_losses = false);
 
+  // The same for the whole of each, side by side.
+  Task<> copy_timelines(const std::vector<Timeline>& timelines);
+
   // The packs that those timelines name, and their bases.
   Task<> copy_packs();
 
@@ -54,6 +57,10 @@ class Copier : ReadingStore {
   const std::set<PackId>& newly_partial() const { return newly_partial_; }
 
  private:
+  using Losses = std::map<ObjectId, std::string>;
+
+  Task<> provide_values(const Timeline& timeline, const std::optional<Timeline>& after);
+  Task<Losses> walk(const Timeline& timeline, const std::optional<Timeline>& after);
   Task<std::optional<Bytes>> read(ReadObjectRequest request) override;
   Task<std::optional<uint32_t>> provide(PackId id, bool is_pack);
   Task<std::optional<uint32_t>> provide_pack(PackId pack);
@@ -63,6 +70,7 @@ class Copier : ReadingStore {
 
   Route& route_;
   Marks marks_{16 * kMiB, 0};
+  Semaphore marking_{1};
   std::map<PackId, std::optional<uint32_t>> versions_;  // In the target.
   std::map<ObjectId, Bytes> on_trial_;                  // Read in place of the target's damaged ones.
   std::set<PackId> partial_;

@@ -314,7 +314,7 @@ Task<> Service::audit() {
     co_await prune(route_.to, catalogue_series(route_.to, name), group.held->sequence);
   });
   Copier copier(route_);
-  for (const Timeline& timeline : timelines) co_await copier.copy_timeline(timeline, {});
+  co_await copier.copy_timelines(timelines);
   for (const Timeline& timeline : damaged) co_await copier.copy_timeline(timeline, {}, true);
   co_await copier.copy_packs();
   for (const Timeline& timeline : timelines)

@@ -338,6 +338,38 @@ TEST(Mirror, PublishesNoRotAndHealsEachLossOfEitherBucket) {
   });
 }
 
+TEST(Mirror, AnAuditWalksGroupsSideBySideAndMendsEach) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    std::vector<KnownPoint> points;
+    for (std::string group = "g"; points.size() < 12; group += "g") {
+      co_await site.create(group, {});
+      co_await site.write(group, 0, noise(4 * kKiB, points.size()));
+      points.push_back(co_await site.ship(group));
+    }
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    for (const auto& [key, content] : Objects(second.objects())) {
+      if (key.starts_with("timelines/")) second.damage(key);
+    }
+    co_await sleep_for(4min);
+    size_t probing = 0;
+    size_t most = 0;
+    Keeper keeper(store, second);
+    keeper.hook = [&](Request request) -> Task<> {
+      if (request.is_done || !request.what.starts_with("probe timelines/")) co_return;
+      most = std::max(most, ++probing);
+      co_await sleep_for(1s);
+      --probing;
+    };
+    HookedStore::sees_probes = true;
+    co_await keeper.service.catch_up();
+    HookedStore::sees_probes = false;
+    EXPECT_GE(most, points.size());
+    co_await expect_whole(second, points);
+  });
+}
+
 TEST(Mirror, GoesPastALossOnlyWhenToldAndCopiesAllTheRest) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await make_sparse_packs(site);
