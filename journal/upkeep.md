@@ -92,6 +92,10 @@ Generations lose to a threshold of 50% on all three counts, so we modelled them 
 We had aimed at 1.5 times the need with 0.8 of downloads. For skewed writes that point is off the curve. We first guessed that a threshold of 20% would come close, and it stored 2.3 times the need.
 We kept it as the default, since it is the cheaper end: if the run's retention stands for a month, a new GB costs 0.02 for storage and 0.06 for downloads there, and about 0.014 and 0.10 at 40%.
 
+`varve gc` ignores prices, but at first it still went by a routine collection's verdict. That had examined a base, found it too dear, and marked it as examined, so no later collection looked at it again.
+An old test of Object Lock showed it: in four of ten runs `gc` left a half-dead base alone. The ledger now notes that only the prices stood in the way, in a spare bit of its count of cells.
+Having `gc` examine every sparse pack would need no bit, but would download them all each time, and its rounds would not end if they did not fit in one.
+
 ## Downloading only what is kept
 
 Dead frames are skipped, and of the others only the strips with a needed byte are fetched, with gaps under 8 KiB read through. A strip touches three pages, so scattered survivors still cost about three times their size.

@@ -18,13 +18,18 @@ constexpr uint32_t kExaminationsInLife = 32;
 // They take memory only as keys to delete.
 constexpr size_t kMostUnnamed = 1'000'000;
 
+// Added to PackFacts::examined if only the prices kept the pack from being hollowed. It is stored.
+constexpr uint32_t kTooDear = 1U << 31;
+
 double share_of(const PackFacts& facts, uint32_t named) {
   return static_cast<double>(named) / std::max<uint32_t>(facts.held, 1);
 }
 
-bool has_changed(const PackFacts& facts, uint32_t named) {
-  if (named == 0) return facts.examined != 0 || facts.is_unreadable;
-  return named < facts.examined && facts.examined - named > facts.held / kExaminationsInLife;
+bool has_changed(const PackFacts& facts, uint32_t named, const Economy& economy) {
+  if ((facts.examined & kTooDear) != 0 && economy.prices == kFreeStore) return true;
+  const uint32_t examined = facts.examined & ~kTooDear;
+  if (named == 0) return examined != 0 || facts.is_unreadable;
+  return named < examined && examined - named > facts.held / kExaminationsInLife;
 }
 
 class Chooser {
@@ -54,7 +59,8 @@ class Chooser {
       if (share > sparse_share && !pays) return;
       sparse_.add(pack);
       const bool matters = named == 0 || (rules_.looks_inside && (has_bases || pays));
-      if (matters && (has_changed(facts, named) || (facts.pays && !rules_.queued.contains(pack))))
+      if (matters &&
+          (has_changed(facts, named, rules_.economy) || (facts.pays && !rules_.queued.contains(pack))))
         changed.emplace_back(share, pack);
     });
     std::ranges::sort(changed);
@@ -101,6 +107,11 @@ bool pays_to_hollow(const PackFacts& facts, double share, const Economy& economy
   return facts.version < kWorthHollowing.size() && !facts.is_unreadable &&
          share <= kWorthHollowing.at(facts.version) && (1 - share) * facts.size >= kLeastGain &&
          economy.pays(share, facts.size);
+}
+
+void note_examined(PackFacts& facts, uint32_t named, double share, const Economy& economy) {
+  facts.pays = pays_to_hollow(facts, share, economy);
+  facts.examined = named | (!facts.pays && pays_to_hollow(facts, share, Economy()) ? kTooDear : 0);
 }
 
 Candidates choose_candidates(PackTable& table, const CandidateRules& rules) {

@@ -9,6 +9,9 @@ namespace varve {
 // Whether a pack of which that share is needed is worth storing again.
 bool pays_to_hollow(const PackFacts& facts, double share, const Economy& economy);
 
+// Its needs have been traced, and come to `share`. What did not pay is looked at again where all is free.
+void note_examined(PackFacts& facts, uint32_t named, double share, const Economy& economy);
+
 struct Candidates {
   ObjectSet packs;
   bool has_more = false;  // For want of room.

@@ -201,8 +201,7 @@ std::vector<HollowJob> Collection::plan_hollowing() {
       const Cells& cells = *needs_.of_candidates().cells(pack);
       PackFacts& facts = *ledger_.table.find(pack);
       const double share = static_cast<double>(cells.count()) / std::max<uint32_t>(facts.held, 1);
-      facts.examined = ledger_.table.named(pack);
-      facts.pays = pays_to_hollow(facts, share, settings_.economy);
+      note_examined(facts, ledger_.table.named(pack), share, settings_.economy);
       if (facts.pays)
         jobs.push_back({pack, facts.version, facts.size, share, encode_bitmap(cells.bitmap()),
                         settings_.counts_on_upkeep_node});

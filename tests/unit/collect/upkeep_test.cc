@@ -46,6 +46,27 @@ TEST(Economy, HoldsRoutineCollectionsBackAndNotOrderedOnes) {
   }
 }
 
+TEST(Economy, AnOrderedCollectionHollowsABaseThatARoutineOneFoundTooDear) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    site.prices = {.download = 100};
+    co_await site.collect_by_itself();
+    co_await site.create("g", kShort);
+    co_await site.fill("g", 1);
+    const std::string image = (co_await site.point("g")).image;
+    for (uint64_t at = 0; at < kVolumeSize; at += 64 * kKiB) {
+      std::string page = image.substr(at, 8 * kKiB);
+      for (size_t index = 0; index < page.size(); index += 512) ++page[index];
+      co_await site.write("g", at, page + noise(56 * kKiB, at + 2));
+    }
+    co_await site.ship("g");
+    co_await sleep_for(1min);
+    EXPECT_GT(bytes_under(store, "packs/"), kVolumeSize * 18 / 10);
+    co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 13 / 10);
+    co_await site.expect_exact(co_await site.ship("g"));
+  });
+}
+
 TEST(InPlace, ACollectionWaitsForNoListing) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const KnownPoint point = co_await make_sparse_packs(site);
