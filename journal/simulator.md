@@ -189,9 +189,10 @@ error. The model found no bug in the real protocol. It does show that each of fi
 
 ## Right moments that are refused
 
-**A lost leader with a slow clock**, seed 8059 of `3c9451b1`, is open. With the third node away, a node restarted with its clock 622 s slow, and led for some seconds. A log that is ahead of its clock refuses the times that the clock shows again.
-If that leader is lost, nothing says how far its clock came, so the ten minutes before the fault are refused for good: `KnownIssue.ALostLeaderWithASlowClockCostsTheTimesBeforeIt`.
-The next leader's clock would bound that, but only if the log's own time was right. After fast clocks were mended it is not, and wrong times would be served. So we left it.
+**A lost leader with a slow clock**, seed 8059 of `3c9451b1` and 1815 of `0927da32`, is mended. With the third node away, a node restarted with its clock 622 s slow, and led for some seconds. A log that is ahead of its clock refuses the times that the clock shows again.
+If that leader is lost, nothing says how far its clock came, so the ten minutes before the fault were refused for good.
+The next leader's clock would bound that, but only if the log's own time was right. After fast clocks were mended it is not, and wrong times would be served. So those times are spared only if the other node's clock fitted the log,
+the next time on which the nodes agree does too, and the store did not back the slow clock. They then stand or fall by their own readings: `Log.ALostLeaderWithASlowClockCostsNoEarlierTime`.
 
 **A bypass in a doubt**, seeds 6765 and 7649, is mended. Its gap took back the unproven moments since the host's last record. We first blamed the host's second restart, but seed 10573 of `bb838dac` lost a bookmark so with a splitter that ran throughout.
 Every write that was made alone set `found_loss`, which begins a gap where the doubt did. A `gap` group needs that, since nothing dates its going alone. A bypass has a date.

@@ -109,6 +109,16 @@ bool is_outvoted(Readings readings, std::span<const Duration> stepped, size_t in
   return false;
 }
 
+// The log was ahead only of its leader's clock: the other node's fitted it, and so does the next time on
+// which they agree. The earlier times then stand or fall by their own readings.
+bool is_slow_alone(Readings readings, size_t index) {
+  const auto ahead = [](const ClockReading& reading) { return reading.time - reading.clock; };
+  const Readings later = readings.subspan(index + 1);
+  const auto agreed = std::ranges::find_if_not(later, is_disputed);
+  return readings[index].most + kTimeTolerance >= ahead(readings[index]) && agreed != later.end() &&
+         ahead(*agreed) <= kTimeTolerance && !decide_for(readings[index].outside, 0s, readings[index].most);
+}
+
 // The times that `readings` refuse on account of the first `count` of them.
 std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> unplaced = {}) {
   std::vector<Duration> stepped(readings.size());
@@ -137,7 +147,7 @@ std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> u
     Timestamp shown = caught_up;
     if (next != nullptr && next->life == reading.life)
       shown = std::min(shown, next->clock - (next->stepped - reading.stepped) - (next->lost - reading.lost));
-    if (!is_wrong) refuse(reading.clock, shown);
+    if (!is_wrong && !is_slow_alone(readings, i)) refuse(reading.clock, shown);
   }
   return unplaced;
 }

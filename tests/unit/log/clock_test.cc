@@ -694,8 +694,8 @@ TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {
   });
 }
 
-TEST(KnownIssue, ALostLeaderWithASlowClockCostsTheTimesBeforeIt) {
-  expect_known_issue("a right time is refused", [](bool is_lost) {
+TEST(Log, ALostLeaderWithASlowClockCostsNoEarlierTime) {
+  for (const bool is_lost : {false, true}) {
     with_spells([&](Spells& test) -> Task<> {
       LogCluster& cluster = test.cluster;
       for (const NodeName& node : test.nodes) cluster.kill(node);
@@ -707,9 +707,10 @@ TEST(KnownIssue, ALostLeaderWithASlowClockCostsTheTimesBeforeIt) {
       cluster.machine("n1").process.shift_wall_clock(10min);
       co_await cluster.start("n3");
       co_await test.pass();
-      EXPECT_FALSE(co_await test.refuses(test.before)) << "a right time is refused";
+      EXPECT_FALSE(co_await test.refuses(test.before));
+      co_await test.expect_true_labels(true);
     });
-  });
+  }
 }
 
 // The paused node's answer is so slow that its error is less than the round trip.
