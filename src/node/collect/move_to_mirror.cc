@@ -7,24 +7,28 @@
 #include "node/collect/lost_commits.h"
 #include "node/collect/roots.h"
 #include "stored/catalogue/skipping.h"
+#include "stored/timeline/objects.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGroupsAtOnce = 32;
+constexpr size_t kCheckMemory = 64 * kMiB;
 
 // The cluster goes on from its own catalogue. If that has other pages, or another list of points, the old
-// history in the mirror would be out of its reach.
+// history in the mirror would be out of its reach. So would a point for which it reads a later segment.
 bool has_same_past(const Catalogue& ours, const Catalogue& mirrored) {
   const Timeline& one = ours.timeline;
   const Timeline& other = mirrored.timeline;
+  const Mark newest{newest_point(mirrored.state).value_or(Timestamp{})};
   return ours.group.id == mirrored.group.id && ours.sequence >= mirrored.sequence &&
          one.points == other.points && one.open.base.mark == other.open.base.mark &&
          one.open.base.layers == other.open.base.layers &&
+         segments_between(one.open, kLogStart, newest).size() <= other.open.segments.size() &&
          std::ranges::equal(one.pages, other.pages, {}, &PageRef::id, &PageRef::id);
 }
 
-Task<> note_loss(Bucket bucket, const Catalogue& ours, std::map<std::string, std::string>& losses) {
+Task<> add_mirrored(Bucket bucket, const Catalogue& ours, Inheritance& found) {
   const std::string& name = ours.group.name;
   Catalogue mirrored = (co_await find_any_catalogue(bucket, name)).value_or(Catalogue{.deleted = true});
   if (!mirrored.deleted && !has_same_past(ours, mirrored)) {
@@ -34,10 +38,27 @@ Task<> note_loss(Bucket bucket, const Catalogue& ours, std::map<std::string, std
         "let `varve mirror` catch up, or if the first bucket is lost, adopt the mirror with a new cluster",
         name);
   }
+  found.catalogues.push_back(mirrored);
   if (ours.timeline.open.last() == mirrored.timeline.open.last()) co_return;
   const auto newest = newest_point(mirrored.state);
-  losses[name] =
+  found.losses[name] =
       "the mirror lacks " + (newest ? "its points after " + format_time(*newest) : "all its points");
+}
+
+// By group: what the cluster or the mirror has now, and neither would have after the move.
+Task<std::map<std::string, std::string>> find_losses(Bucket bucket, std::vector<Catalogue> ours) {
+  std::erase_if(ours, [](const Catalogue& catalogue) { return catalogue.deleted; });
+  Inheritance found;
+  co_await parallel_for(ours.size(), kGroupsAtOnce,
+                        [&](size_t index) { return add_mirrored(bucket, ours[index], found); });
+  std::string doing;
+  co_await add_lost_objects(found, bucket, kCheckMemory, doing);
+  for (const std::string& name : co_await find_group_names(bucket)) {
+    if (std::ranges::any_of(ours, [&](const Catalogue& live) { return live.group.name == name; })) continue;
+    if (const auto kept = co_await find_any_catalogue(bucket, name); kept && !kept->deleted)
+      found.losses[name] = "it was deleted, and only the mirror still has its points";
+  }
+  co_return std::move(found.losses);
 }
 
 // The mirror has numbered its own rosters, so the cluster's goes above both.
@@ -79,13 +100,11 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
     AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
     for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
   }
-  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    if (!catalogues[index].deleted) co_await note_loss(bucket, catalogues[index], report.losses);
-  });
+  report.losses = co_await find_losses(bucket, catalogues);
   if (const auto refused = unaccepted(report.losses, request.accepted_losses)) {
     throw Error(ErrorCode::kFailed,
-                "the cluster does not move to its mirror yet: {}let `varve mirror` catch up, or if the first "
-                "bucket is lost, give those points up with{}",
+                "the cluster does not move to its mirror yet: {}let `varve mirror` catch up, heal the "
+                "mirror with `varve check --heal-from`, or give those points up with{}",
                 refused->what, refused->flags);
   }
   const OtherNodes others{parts.self, parts.directory, parts.rpc};

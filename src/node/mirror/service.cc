@@ -48,6 +48,28 @@ Task<std::optional<Catalogue>> read_version(Bucket bucket, std::string group, ui
       why, group);
 }
 
+// The objects that `timeline` has lost, each with the time after which it may spoil points.
+Task<std::map<ObjectId, Timestamp>> find_lost_objects(Bucket bucket, Timeline timeline) {
+  std::map<ObjectId, Timestamp> lost;
+  const auto note = [&](const Loss& loss) {
+    Timestamp& from = lost.try_emplace(loss.object, loss.from).first->second;
+    from = std::min(from, loss.from);
+  };
+  co_await walk_timeline(bucket, std::move(timeline), {.reads_all = true, .lost = note});
+  co_return lost;
+}
+
+// A checkpoint lists old points in new objects. If those are lost, only `held` still leads to the points.
+Task<> require_no_point_spoiled(Bucket bucket, const Catalogue& held, const Catalogue& next) {
+  const auto newest = newest_point(held.state);
+  const auto known = co_await find_lost_objects(bucket, held.timeline);
+  for (const auto& [object, from] : co_await find_lost_objects(bucket, next.timeline)) {
+    if (newest && from < *newest && !known.contains(object))
+      throw Error(ErrorCode::kDamaged, "points that it has would come to need {}, which is lost",
+                  timeline_key(object));
+  }
+}
+
 Duration audit_period(const MirrorNote& note) {
   return std::min<Duration>(note.delete_after / kAuditsInDelay, kLongestAuditPeriod);
 }
@@ -219,6 +241,7 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   co_await copier.copy_timeline(next.timeline, after, accepts_damage);
   co_await copier.copy_packs();
   if (is_first_try && !copier.newly_partial().empty()) co_return false;
+  if (accepts_damage) co_await require_no_point_spoiled(route_.to, held, next);
   if (!accepts_damage) co_await read_back(route_.to, next.timeline, after, copier.partial());
 
   // An adopter's era must lie above this catalogue's.
