@@ -41,8 +41,23 @@ At first the delay was only an option. A run by hand without it would then have 
 - **`--accept-loss` accepted too much.** It let a group follow a history that had gone back, and let it be published despite damage. In the simulated world, the older history needed bytes that the mirror's hollowed packs lacked, though the first bucket had them, and the mirror published spoiled points. Damage is now accepted only within one history.
 - **An emptied bucket was expected to look empty.** Its cluster committed a catalogue to it before noticing, and the mirror followed that, from the objects that it already had. That is harmless, since nothing is deleted by what the first bucket lacks.
 - **The rules for copied buckets were expected to cover a move.** Reading `start_over.cc` showed that a stale mirror can pass for an emptied bucket, whose history `adopt` gives up. So `adopt` looks for a mirror's note first. Stamps are not copied, so a node that is pointed at a mirror neither ships nor collects until then.
+- **A move trusted the mirror's catalogues.** A model tester moved onto a mirror that had lost all its packs. The move also ended, unasked, a deleted group that the mirror was keeping. `adopt` now runs the checker on the mirror, and names both as losses.
+- **Healing with a hollowed pack left the rotten fuller one**, so every later check failed. Deleting it at once would lose its sound parts, which a deleted group may need. It goes once every point has been read through the hollowed one.
 
 A running cluster goes on from its own catalogues, so it refuses a mirror whose closed spans differ. Taking etcd back to the mirror's catalogues would lift that, and was not built. Nor was changing a node's store without a restart.
+
+## A point that needed a later segment
+
+A model tester lost the first bucket, and accepted the loss of the points after the mirror's newest. A bookmark from 14 s before that point went too, though the mirror had just restored it.
+A span knew only each segment's last change. For any time after it, a reader fetched the next segment, merely to learn that its first change came later. So each new segment became needed by all the idle time before it, which is where bookmarks lie. The test of this move had healed from the first bucket before it restored anything.
+
+| Option | Verdict |
+| --- | --- |
+| Store each segment's first change too | The plainest, and it also covers the time after a checkpoint. But it changes the layout of every catalogue and page. Not built |
+| Patch the timeline from the mirror's catalogue at a move | It does nothing for a segment lost from a bucket that has no mirror. Not built |
+| **When a segment is added, move the time of the one before it up to what the timeline covered** | Chosen. No reader and no layout changes. Only `adopt` took that time for an object's age, and now reads the segment |
+
+That leaves a span with no segment yet, history from older releases, and checkpoints, which list old points in new pages. There a loss still reaches back. So `adopt` and `mirror --accept-loss` refuse a catalogue under which a mirrored point would need a lost timeline object, and the mirror keeps its own.
 
 ## Figures
 

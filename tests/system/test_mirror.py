@@ -8,13 +8,16 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 
+import boto3
 import pytest
+from botocore.config import Config
 
 from lab.harness.load import AWKWARD
 from lab.harness.programs import MiB, run, wait_until
 
 ROOT = Path(__file__).parents[2]
 QUICK = {"store_latency": "2ms-10ms", "store_list_delay": "0s"}
+LISTED_AT_ONCE = pytest.mark.parametrize("other_store", [{"store_list_delay": "0s"}], indirect=True)
 
 
 @pytest.fixture
@@ -27,9 +30,9 @@ def store_in(config):
 
 
 @pytest.fixture
-def other_store(make_lab):
+def other_store(request, make_lab):
     """Another lab's store, which has other keys."""
-    other = make_lab(nodes=2, store_latency="2ms-10ms")
+    other = make_lab(nodes=2, store_latency="2ms-10ms", **getattr(request, "param", {}))
     other.kill(*other.names("node"), *other.names("etcd"))
     store = store_in(other.kit)
     keys = {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"]}
@@ -46,6 +49,25 @@ def write(lab, host, name):
     point = lab.bookmark("g", name, "--pin")
     lab.wait("g", "shipped")
     return point
+
+
+def point_at_mirror(lab):
+    first, second = store_in(lab.kit), store_in(lab.dir / "mirror.toml")
+    for node in lab.names("node"):
+        lab.kill(node)
+        config = lab.root / "config" / f"{node}.toml"
+        for setting in ("url", "access_key", "secret_key"):
+            config.write_text(config.read_text().replace(f'"{first[setting]}"', f'"{second[setting]}"'))
+        lab.start(node)
+
+
+def mirrored_packs(lab):
+    store = store_in(lab.dir / "mirror.toml")
+    endpoint, bucket, prefix = store["url"].rsplit("/", 2)
+    session = boto3.Session(store["access_key"], store["secret_key"], region_name="us-east-1")
+    config = Config(proxies={}, retries={"mode": "standard", "max_attempts": 10})
+    s3 = session.resource("s3", endpoint_url=endpoint, config=config)
+    return list(s3.Bucket(bucket).objects.filter(Prefix=f"{prefix}/packs/"))
 
 
 @pytest.mark.parametrize("target", ["other_store", "plain_minio"])
@@ -149,14 +171,8 @@ def test_a_running_cluster_moves_onto_its_mirror(lab, other_store):
     lab.varve(*command, "--once")
     points.append(write(lab, host, "late"))
 
-    first, second = store_in(lab.kit), store_in(lab.dir / "mirror.toml")
     load = lab.load(host, rate="100kB/s", **AWKWARD)
-    for node in lab.names("node"):
-        lab.kill(node)
-        config = lab.root / "config" / f"{node}.toml"
-        for setting in ("url", "access_key", "secret_key"):
-            config.write_text(config.read_text().replace(f'"{first[setting]}"', f'"{second[setting]}"'))
-        lab.start(node)
+    point_at_mirror(lab)
     assert "let `varve mirror` catch up" in lab.varve("adopt", "--yes", expect=1).stderr
     lab.varve(*command, "--once")
     assert lab.json("adopt", "--yes")["losses"] == {}
@@ -171,3 +187,53 @@ def test_a_running_cluster_moves_onto_its_mirror(lab, other_store):
     assert lab.group("g")["gaps"] == []
     for point in points:
         lab.assert_exact(point, from_store=True)
+
+
+@LISTED_AT_ONCE
+def test_a_move_gives_up_only_what_it_names(lab, other_store):
+    command = (*words(lab, other_store), "--once")
+    for group in ("g", "gone"):
+        lab.create_group(group)
+    host = lab.protect("g/a", size=2 * MiB)
+    mirrored = write(lab, host, "mirrored")
+    lab.varve(*command)
+    write(lab, host, "lost")
+    lab.varve("group", "delete", "gone", "--yes")
+    lab.kill("store")
+    point_at_mirror(lab)
+
+    packs = [(pack, pack.get()["Body"].read()) for pack in mirrored_packs(lab)]
+    for pack, _ in packs:
+        pack.delete()
+    assert "such as packs/" in lab.varve("adopt", "--yes", expect=1).stderr
+    for pack, content in packs:
+        pack.put(Body=content)
+    accepting = ("adopt", "--yes", "--accept-loss", "g")
+    assert "gone: it was deleted" in lab.varve(*accepting, expect=1).stderr
+    lab.varve(*accepting, "--accept-loss", "gone")
+    lab.kit = lab.dir / "mirror.toml"
+    lab.assert_exact(mirrored, from_store=True)
+
+
+@LISTED_AT_ONCE
+def test_a_rotten_pack_is_healed_from_its_hollowed_version(lab, other_store):
+    content = random.Random(1).randbytes(12 * MiB)
+    for group in ("gone", "g"):
+        lab.create_group(group)
+    host = lab.protect("gone/a", "g/a")
+    for group, size in (("gone", 12 * MiB), ("g", 2 * MiB)):
+        client = host.client(f"{group}/a")
+        client.pwrite(content[:size], 0)
+        client.shutdown()
+        lab.wait(group, "shipped")
+    lab.varve("group", "delete", "gone", "--yes")
+    lab.varve(*words(lab, other_store), "--once")
+    lab.varve("gc")
+    for pack in mirrored_packs(lab):
+        rotten = bytearray(pack.get()["Body"].read())
+        rotten[40] ^= 1
+        pack.put(Body=bytes(rotten))
+    check = ("check", "--read-data", "--from-store", lab.dir / "mirror.toml")
+    lab.varve(*check, "--heal-from", lab.kit)
+    lab.varve(*check)
+    assert any(pack.key.endswith(".1") for pack in mirrored_packs(lab))

@@ -94,7 +94,8 @@ Task<Remains> find_remains(Bucket bucket, const Catalogue& catalogue) {
     if (remains.has_old) co_return;
     if (co_await has_object(bucket, timeline_key(id))) {
       first_there = std::min(first_there, mark.position);
-      const Timestamp written = segments.contains(id) ? co_await last_change_in(bucket, {id, mark}) : mark.time;
+      const Timestamp written =
+          segments.contains(id) ? co_await last_change_in(bucket, {id, mark}) : mark.time;
       remains.has_old = remains.has_old || written + kCommittedUnawares < catalogue.state.time;
     } else {
       last_missing = std::max(last_missing, mark.position);

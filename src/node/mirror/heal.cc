@@ -7,6 +7,7 @@
 #include "node/collect/refusals.h"
 #include "node/collect/store_check.h"
 #include "node/mirror/copier.h"
+#include "node/mirror/sweep.h"
 #include "stored/catalogue/catalogue.h"
 #include "stored/catalogue/layout.h"
 #include "stored/pack/pack_file.h"
@@ -17,9 +18,8 @@ namespace {
 constexpr size_t kPacksAtOnce = 32;
 constexpr size_t kGroupsAtOnce = 16;
 
-// A higher version would hide the one that is put back, which has all that it had.
-Task<> put_back_pack(Route& route, PackId pack) {
-  for (uint32_t version = co_await copy_pack(route, pack) + 1; version <= kMaxPackVersion; ++version) {
+Task<> remove_damaged_versions(Route& route, PackId pack, uint32_t first, uint32_t last) {
+  for (uint32_t version = first; version <= last; ++version) {
     const auto object = co_await route.to.store.get(pack_key(pack, version), Urgency::kData);
     try {
       if (object) co_await verify_pack(route.to.key, pack, *object);
@@ -29,6 +29,24 @@ Task<> put_back_pack(Route& route, PackId pack) {
     }
     co_await route.to.store.remove({pack_key(pack, version)});
   }
+}
+
+// A higher version would hide the one that is put back, which has all that it had.
+Task<> put_back_pack(Route& route, PackId pack, std::map<PackId, uint32_t>& hollowed) {
+  const uint32_t version = co_await copy_pack(route, pack);
+  co_await remove_damaged_versions(route, pack, version + 1, kMaxPackVersion);
+  if (version > 0) hollowed[pack] = version;
+}
+
+// A lower version has more, and its sound parts may be needed, so it goes only if no point does need them.
+Task<> remove_fuller_versions(Route& route, std::map<PackId, uint32_t> hollowed) {
+  std::vector<Timeline> timelines;
+  for (const std::string& name : co_await find_group_names(route.to)) {
+    if (const auto found = co_await find_any_catalogue(route.to, name); found && !found->deleted)
+      timelines.push_back(found->timeline);
+  }
+  co_await read_through(route, hollowed, std::move(timelines));
+  for (const auto& [pack, version] : hollowed) co_await remove_damaged_versions(route, pack, 0, version - 1);
 }
 
 Task<> put_back_timeline(Route& route, std::string group) {
@@ -98,8 +116,11 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
       }
     }
     for (const std::string& name : groups) co_await unless_damaged(put_back_timeline(route, name));
-    co_await for_each_object(packs, kPacksAtOnce,
-                             [&](PackId pack) { return unless_damaged(put_back_pack(route, pack)); });
+    std::map<PackId, uint32_t> hollowed;
+    co_await for_each_object(packs, kPacksAtOnce, [&](PackId pack) {
+      return unless_damaged(put_back_pack(route, pack, hollowed));
+    });
+    if (!hollowed.empty()) co_await unless_damaged(remove_fuller_versions(route, std::move(hollowed)));
     if (route.copied_bytes > before) continue;
     for (const Damage& damage : report.damage) tried.erase(damage.key);
     report.damage.insert(report.damage.end(), behind.begin(), behind.end());

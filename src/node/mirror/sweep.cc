@@ -122,6 +122,13 @@ Task<std::map<PackId, uint32_t>> list_hollowed(Bucket bucket) {
   co_return versions;
 }
 
+Task<> read_through(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines) {
+  std::set<PackId> packs;
+  for (const auto& [pack, version] : hollowed) packs.insert(pack);
+  AfterHollowing after(route, hollowed);
+  for (const Timeline& timeline : timelines) co_await read_back({after, route.to.key}, timeline, {}, packs);
+}
+
 Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines) {
   if (hollowed.empty()) co_return;
   Holdings at_least = co_await list_holdings(route.to);
@@ -130,11 +137,8 @@ Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::
   std::erase_if(hollowed, [&](const auto& pack) {
     return !route.wanted.contains(pack.first) || at_least.at(pack.second).contains(pack.first);
   });
-  std::set<PackId> packs;
-  for (const auto& [pack, version] : hollowed) packs.insert(pack);
-  AfterHollowing after(route, hollowed);
   try {
-    for (const Timeline& timeline : timelines) co_await read_back({after, route.to.key}, timeline, {}, packs);
+    co_await read_through(route, hollowed, timelines);
     auto next = hollowed.begin();
     co_await parallel_for(hollowed.size(), kPacksAtOnce, [&](size_t) -> Task<> {
       const auto [pack, version] = *next++;

@@ -13,6 +13,9 @@ std::pair<Timestamp, Timestamp> earliest_and_latest_now(const ObjectStore& store
 // The first bucket's hollowed packs, with their versions, as far as it lists them.
 Task<std::map<PackId, uint32_t>> list_hollowed(Bucket bucket);
 
+// Throws kDamaged unless every point of `timelines` can be read with the source's `hollowed` versions.
+Task<> read_through(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines);
+
 // Copies those of `hollowed` of which the mirror needs a lower version, once every one of its `timelines` has
 // been read through them. Copies none if that fails.
 Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines);

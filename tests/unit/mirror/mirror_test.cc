@@ -392,6 +392,23 @@ TEST(Mirror, GoesPastALossOnlyWhenToldAndCopiesAllTheRest) {
   });
 }
 
+TEST(Mirror, AcceptsNoLossThatWouldSpoilAPointWhichItHas) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    const KnownPoint mirrored = co_await pin(site, "mirrored");
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    for (uint64_t round = 0; round < 8; ++round) co_await site.fill("g", 100 + round);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    const auto direct = store.attach();
+    const Catalogue later = co_await find_catalogue({*direct, kKey}, "g");
+    for (const PageRef& page : later.timeline.pages) store.objects().erase(timeline_key(page.id));
+    EXPECT_THAT(co_await mirror_once(store, second, {.accepted_losses = {"g"}}), HasSubstr("new prefix"));
+    co_await expect_whole(second, {mirrored});
+  });
+}
+
 TEST(Mirror, RefusesEveryTargetButItsOwn) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     const KnownPoint point = co_await make_sparse_packs(site);
