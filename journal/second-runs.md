@@ -26,3 +26,5 @@ Once those rules were built, a third model tester found eight more faults in six
 | An exception was wider than its reason | Every refusal of an added volume meant "a leftover flag". A present disk was never searched for marks | Only a disk with data, or a point without that volume, means that. Any disk that changed while no splitter ran is searched |
 
 The eighth was a refusal: `recover` took a disk that began with 1 MiB of zeros for an empty one. It now looks at 256 MiB. Reading all of it would double the start on an empty device, which the splitter reads anyway.
+
+A fourth tester then tore a group in the same way with two splitters. So while a gap holds `latest` back behind another volume's writes, it counts as a moving point, which a part of a group is refused.

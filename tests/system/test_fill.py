@@ -502,6 +502,8 @@ def test_volumes_that_fill_from_their_own_latest_get_one_moment_though_a_gap_end
     only_a.stop()
 
     lab.primary("g/b").unlink()
+    with pytest.raises(AssertionError, match="Give each `g@position:"):
+        lab.protect("g/b", holds="g@latest", fill=True, wait=False)
     host = lab.protect("g/a", "g/b", holds="g@latest", fill=True, wait=False)
     wait_until(lambda: "g/b is protected" in host.log.read_text(), "the other's fill to end the gap")
     wait_until(lambda: "takes only an empty disk" in host.log.read_text(), "the first to be refused")

@@ -159,7 +159,8 @@ Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest requ
     const bool must_match = was_named && !(is_own && view.state.written_at > first.asked);
     if (first.position && (moves_on(replica, request) || (is_own && must_match)))
       request.point = fmt::format("position:{}", first.position->value);
-    if (moves_on(replica, request)) request.shared_by = count_filled_from(replica, request.point);
+    if (moves_on(replica, request) || is_own_latest(replica, request))
+      request.shared_by = count_filled_from(replica, request.point);
     origin = co_await prepare_fill(replica, view, request, is_older,
                                    must_match ? first.position : std::nullopt, patience);
     co_return origin.position;

@@ -211,6 +211,14 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
       throw;
     mark.position = *position;
   }
+  // A volume's own `latest` is its last write, unless a gap holds it back. This fill may end that gap.
+  const auto has_gone_on = [&](const auto& other) {
+    return other.first != present && other.second.written_at > origin.time;
+  };
+  const bool is_in_gap = !log.state.gaps.empty() && !log.state.gaps.back().to;
+  const bool stays_put = std::holds_alternative<Latest>(point) &&
+                         request.user == request.group + "/" + request.volume &&
+                         !(is_in_gap && std::ranges::any_of(log.state.volumes, has_gone_on));
   const auto describe = [&]() -> Task<> {
     const auto room = co_await room_.openings.acquire();
     const auto moment = co_await Moment::open(source, mark);
@@ -219,7 +227,7 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     origin.volume = {};
     if (volume == moment->volumes().end()) co_return;
     if (!is_given && volume->first != present) throw Error(not_its_own);
-    if (request.shared_by && *request.shared_by < moment->volumes().size()) {
+    if (!stays_put && request.shared_by && *request.shared_by < moment->volumes().size()) {
       throw Error(ErrorCode::kUsage,
                   "this splitter takes only some of its volumes, and another would get another moment. Give "
                   "each `{}@position:{}` instead",
