@@ -45,3 +45,4 @@ Other labs were running, so one may have killed a process id that had been reuse
 - Intents add 19,000 requests a second to a shared disk at 600 MB/s. Untried: one list for all of a host's volumes.
 - pgbench on QEMU's splitter fails in mkfs.ext4 with "Invalid argument".
 - A rollback of one write takes 3 s (0.3 s in 0.2.0), and `group delete` 2 s (0.07 s in 0.3.0). Neither is traced. `mirror --once` with nothing new takes 15 s for 7 groups.
+- At a load of 300 on 32 cores, a clone stored half of its source again, probably since the index waits only 0.5 s for another node. A splitter of 32 stalled volumes peaked at 136 MB there, where its test allows 128.

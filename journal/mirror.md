@@ -55,9 +55,10 @@ A span knew only each segment's last change. For any time after it, a reader fet
 | --- | --- |
 | Store each segment's first change too | The plainest, and it also covers the time after a checkpoint. But it changes the layout of every catalogue and page. Not built |
 | Patch the timeline from the mirror's catalogue at a move | It does nothing for a segment lost from a bucket that has no mirror. Not built |
-| **When a segment is added, move the time of the one before it up to what the timeline covered** | Chosen. No reader and no layout changes. Only `adopt` took that time for an object's age, and now reads the segment |
+| When a segment is added, move the time of the one before it up to what the timeline covered | Built in `becc30ca`, and removed. We believed that only `adopt` took that mark for a real change. Within five minutes a model tester showed that positions do too: after thinning, a pinned bookmark's position was refused. One field had two meanings |
+| **Refuse the move** | Chosen, until the first is built. A new cluster adopts the mirror, and keeps all of it |
 
-That leaves a span with no segment yet, history from older releases, and checkpoints, which list old points in new pages. There a loss still reaches back. So `adopt` and `mirror --accept-loss` refuse a catalogue under which a mirrored point would need a lost timeline object, and the mirror keeps its own.
+A loss still reaches back over the idle time before it. So `adopt` and `mirror --accept-loss` refuse a catalogue under which a mirrored point would need a lost timeline object, and the mirror keeps its own.
 
 ## Figures
 

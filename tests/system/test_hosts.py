@@ -352,7 +352,8 @@ def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, fo
     assert interrupted.wait(60) == 0 and trace.read_text().count("thaw") == 6
     lab.varve("group", "set", "app", "--bookmark-every", "1h", "--bookmark-freeze")
     wait_until(lambda: trace.read_text().count("thaw") >= 8, "a scheduled bookmark")
-    assert any(bookmark["scheduled"] for bookmark in lab.json("bookmark", "list", "app"))
+    # It is listed only once the hosts have reported their thaw.
+    wait_until(lambda: any(each["scheduled"] for each in lab.json("bookmark", "list", "app")), "its listing")
     lab.varve("group", "set", "app", "--bookmark-every", "0")
 
 

@@ -42,18 +42,6 @@ Task<bool> is_unlabelled(Kv& kv, Bucket bucket, const Owner& owner) {
   co_return stored->sequence + 1 == ours.sequence || encode(decode<Roster>(stored->content)) == encode(ours);
 }
 
-// Without the idle time that `segment.last` has taken in since.
-Task<Timestamp> last_change_in(Bucket bucket, SegmentRef segment) {
-  Timestamp time = segment.last.time;
-  try {
-    co_await for_each_segment(bucket, std::span(&segment, 1),
-                              [&](const Changes& changes) { time = changes.list.back().mark.time; });
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDamaged) throw;
-  }
-  co_return time;
-}
-
 // What a timeline still has in the bucket.
 struct Remains {
   bool lacks_any = false;
@@ -75,12 +63,8 @@ Task<Remains> find_remains(Bucket bucket, const Catalogue& catalogue) {
     }
   }
   std::map<ObjectId, Mark> objects;  // Each with the last record that it may cover.
-  std::set<ObjectId> segments;
   for (const Span& span : spans) {
-    for (const SegmentRef& segment : span.segments) {
-      objects[segment.id] = segment.last;
-      segments.insert(segment.id);
-    }
+    for (const SegmentRef& segment : span.segments) objects[segment.id] = segment.last;
     for (const LayerRef& layer : span.base.layers) {
       Mark& mark = objects[layer.root.object];
       mark = {std::min(mark.time, span.base.mark.time), layer.last};
@@ -94,9 +78,7 @@ Task<Remains> find_remains(Bucket bucket, const Catalogue& catalogue) {
     if (remains.has_old) co_return;
     if (co_await has_object(bucket, timeline_key(id))) {
       first_there = std::min(first_there, mark.position);
-      const Timestamp written =
-          segments.contains(id) ? co_await last_change_in(bucket, {id, mark}) : mark.time;
-      remains.has_old = remains.has_old || written + kCommittedUnawares < catalogue.state.time;
+      remains.has_old = remains.has_old || mark.time + kCommittedUnawares < catalogue.state.time;
     } else {
       last_missing = std::max(last_missing, mark.position);
       remains.lacks_any = true;

@@ -70,8 +70,6 @@ void Checkpointer::adopt_closing(Timeline& timeline) {
       open.segments[count - 1].id != job->span.segments.back().id) {
     return;
   }
-  // It may have begun on a timeline that covered more idle time, and was never committed.
-  if (!open.segments[count - 1].last.includes(job->span.end)) return;
   timeline.pages.push_back(job->page);
   open.base.mark = job->span.end;
   open.base.volumes = job->volumes;

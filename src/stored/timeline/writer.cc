@@ -38,7 +38,6 @@ TimelineWriter::~TimelineWriter() = default;
 Task<Timeline> TimelineWriter::extend(Timeline timeline, const GroupState& before,
                                       std::span<const Record> records, std::span<const Recipe> recipes) {
   invariant(before.position == timeline.end.position, "a timeline is extended from its end");
-  const Timestamp covered = timeline.end.time;
   if (!records.empty()) timeline.end = {records.back().time, records.back().position};
   const Changes changes = co_await offload(Pool::kCompute, [&] {
     Changes found;
@@ -51,11 +50,8 @@ Task<Timeline> TimelineWriter::extend(Timeline timeline, const GroupState& befor
     }
     return found;
   });
-  if (!changes.list.empty()) {
-    // The last segment takes the idle time after it, so that no moment which was covered needs the new one.
-    if (!timeline.open.segments.empty()) timeline.open.segments.back().last.time = covered;
+  if (!changes.list.empty())
     timeline.open.segments.push_back(co_await put_segment(work_->bucket, work_->next_id(), changes));
-  }
   const size_t pages = timeline.pages.size();
   co_await work_->checkpointer.advance(timeline);
   if (timeline.pages.size() != pages) co_await merge_pages(work_->bucket, work_->next_id, timeline.pages);

@@ -484,7 +484,7 @@ TEST(Mirror, ARunningClusterMovesOntoItOnlyOnceItHasCaughtUp) {
   });
 }
 
-TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
+TEST(Mirror, NoConsentLetsAMoveCostAPointThatWasMirrored) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g");
     const KnownPoint mirrored = co_await site.fill("g", 1);
@@ -494,12 +494,10 @@ TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
     co_await point_at(site, second);
     EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{}, kPatience)), ErrorCode::kFailed);
     const AdoptRequest accepting{.accepted_losses = {"g"}};
-    EXPECT_EQ((co_await await_job(site.admin, accepting, kPatience)).losses.size(), 1);
-    co_await site.collect();
-    const auto from = store.attach();
-    const auto to = second.attach();
-    std::string doing;
-    co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", false, 8 * kMiB, doing);
+    EXPECT_EQ(co_await failure_of(await_job(site.admin, accepting, kPatience)), ErrorCode::kFailed);
+    co_await expect_whole(second, {mirrored});
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    EXPECT_THAT((co_await await_job(site.admin, AdoptRequest{}, kPatience)).losses, IsEmpty());
     co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 3)});
   });
 }

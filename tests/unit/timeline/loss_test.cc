@@ -97,23 +97,6 @@ TEST(LostTimelineObject, AWalkNamesAllThatCanBeReachedAndEveryMomentThatCannot) 
   });
 }
 
-TEST(LostTimelineObject, NoMomentNeedsASegmentThatWasShippedAfterIt) {
-  TimelineRig rig(1);
-  rig.budget.span_segments = rig.budget.span_weight = 10'000;
-  rig.world.run([&]() -> Task<> {
-    rig.timeline = co_await rig.extended(rig.log.grow(1));
-    for (int idle_times = 0; idle_times < 5;) {
-      const Timeline before = rig.timeline;
-      const auto had = rig.store.objects();
-      rig.timeline = co_await rig.extended(rig.log.grow(1));
-      const auto all = std::exchange(rig.store.objects(), had);
-      if (all.size() > had.size() && before.open.last() != before.end) ++idle_times;
-      EXPECT_TRUE(co_await rig.picture_at({before.end.time}) == rig.log.at(before.end.time));
-      rig.store.objects() = all;
-    }
-  });
-}
-
 TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
   size_t mended = 0;
   with_each_loss([&](TimelineRig& rig, const std::set<Piece>&) -> Task<> {
