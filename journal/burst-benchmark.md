@@ -122,3 +122,38 @@ Every restore was exact, with no gap. The 32 CPUs waited for the host for at mos
 - One run of three reached 6.5, and one warm run 275 MB/s. That one was also the slowest from first to last, since shipping lands in lumps. Hosts wrote for under 40 s.
 - `plan` takes the medians. Its memory still rests on a peak of 7.1 GB. By these runs' 7.3, a node with 1 TB of flash needs 8.1.
 - Not run: the old programs warm, 16 cores, `--first-copy` and `--nodes 3`.
+
+## The last set for 0.4.0
+
+Old is `6edc5e47`, and new is `699cca6e`. The machine and commands are as above, with seeds 9341 and 9342: 10,568 MB written, and 4,458 MB held. The first copy is `$B --first-copy`, with flash of a fifteenth.
+Each ran alone, old and new in turn. Every restore was exact, with no gap. The 32 CPUs waited for the host for 0.7, 0.4 and **56** s in the old turns, and 9, **39** and 0.6 s in the new ones.
+
+| Run | Steady MB/s | First to last | Hosts wrote | Ratio | Downloads % | CPU s/GB (leader) | Peak MB | Quiet p99 ms, before / during | Uplink % | Peak lag s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fifteenth, old 1 | 87.9 | 86.9 | 199 | 5.08 | 14.44 | 49.8 (48.0) | 1312 | 1.84 / 10.42 | 48 | 84 |
+| Fifteenth, old 2 | 85.8 | 83.4 | 197 | 5.13 | 15.51 | 51.8 (50.0) | 1276 | 1.81 / 9.43 | 46 | 90 |
+| Fifteenth, old 3 | 81.6 | 77.9 | 186 | 5.25 | 15.18 | 56.6 (54.5) | 1292 | 3.70 / 15.21 | 42 | 98 |
+| Fifteenth, new 1 | 185.5 | 130.1 | 288 | 6.13 | 1.83 | 38.5 (36.9) | 2097 | 2.19 / 11.74 | 59 | 23 |
+| Fifteenth, new 2 | 178.6 | 196.8 | 284 | 6.12 | 1.67 | 34.8 (33.4) | 2399 | 2.08 / 11.74 | 90 | 24 |
+| Fifteenth, new 3 | 220.0 | 212.9 | 297 | 6.95 | 1.24 | 29.9 (28.7) | 2607 | 1.59 / 8.98 | 85 | 18 |
+| Warm, new 1 | 252.7 | 224.0 | 296 | 8.20 | 0.06 | 28.9 (27.1) | 7009 | 2.44 / 23.80 | 76 | 14 |
+| Warm, new 2 | 284.6 | 189.9 | 297 | 8.01 | 0.05 | 28.6 (26.8) | 7011 | 2.16 / 10.22 | 66 | 16 |
+| Warm, new 3 | 276.5 | 193.4 | 297 | 8.13 | 0.59 | 27.4 (25.6) | 7065 | 1.47 / 20.30 | 66 | 17 |
+| First copy, old 1 | | 85.1 | | 4.25 | 11.13 | 49.9 (48.2) | 1253 | 1.98 / 10.01 | 56 | 51 |
+| First copy, new 1 | | 133.2 | | 4.48 | 1.88 | 39.8 (38.5) | 2378 | 1.77 / 12.84 | 83 | 32 |
+| First copy, new 2 | | 131.3 | | 4.48 | 2.49 | 44.5 (43.0) | 2272 | 2.54 / 16.80 | 82 | 33 |
+| First copy, new 3 | | 127.4 | | 4.36 | 2.10 | 45.4 (43.9) | 1974 | 2.39 / 13.50 | 82 | 34 |
+
+| Target | |
+| --- | --- |
+| 275 MB/s warm, steady for minutes | **Missed.** Two runs of three reach it, but hosts wrote for only 36 s, and those two were the slowest from first to last |
+| 6.5 to 1 with a fifteenth | **Missed** in two runs of three |
+| Downloads of at most 5%; 7.6 to 1 warm; 8 GB | Met in every run |
+| 24 CPU s/GB | **Missed** in every run |
+| A first copy at 250 MB/s, or a full uplink | **Missed.** The uplink's share includes the start and the end of a copy of 34 s |
+| A quiet group's p99 within 2 ms | **Missed** in every run, as by the old programs |
+
+- With a fifteenth the medians are 185 MB/s and 6.13, where the last set had 213 and 6.47. Packs have longer checksums since, and the capture differs. But the calmest turn gave the best ratio of either set, so these runs cannot show a cost of the checksums.
+- **New 1 took 81 s from first to last, and the others 50 and 54**, though its lag never passed 23 s. The gauge skips samples in which `status` knows no lag, so it may have known none for about 25 s. No logs were kept, and the cause is not known.
+- `plan` still takes the last set's medians, and 57 MB/s for a first copy.
+- Not run: the old programs warm, their first copy more than once, 16 cores and `--nodes 3`.
