@@ -241,3 +241,37 @@ Unprotected qemu-nbd, which syncs nothing in these jobs, gave 519 to 630 and 660
 
 At 600 MB/s a splitter takes 9.5 to 10 s/GB in calm runs, and took 8.3. Of 9.9, the loop has 6.7, the primary's threads 2.5 and large frames 0.7.
 In a profile, switching tasks and the kernel's locks have 26%, LZ4 8% and copies 8%. No function of Varve's has 0.4%. With 1.9 switches for each write, 4 s/GB would need writes to wait for each other.
+
+## The last set for 0.4.0
+
+Old is `6edc5e47`, and new is `2b7b9085`, in turn on a fresh machine of 32 cores. The peers ran in the new turns. Time ran out after the commits of the third. Every result of Varve's was restored and compared.
+
+| | Old | New | qemu-nbd | QEMU's splitter | Target |
+| --- | --- | --- | --- | --- | --- |
+| Seconds that the CPUs waited for the host | **660**; 5; 70 | **299**; 29; 0.2 | | | |
+| `commit8k` a second | 791; 616; 788 | 411; 1,431; 1,204 | 1,324; 2,188; 2,571 | 265; 521; 545 | 0.6 of qemu-nbd: **missed** twice. 1.5 times the splitter: met |
+| `commit8k-eight` | 4,374; 3,361; 3,703 | 1,511; 5,860; 5,865 | 5,940; 7,661; 7,941 | 419; 632; 642 | 0.8: **missed**. 1.5 times: met |
+| `pgbench-eight` | 1,189; 892; 988 | 666; 1,433 | 1,655; 2,249 | | 0.85: **missed** |
+| `zipf8k`, MB/s | 261; 192; 154 | 127; 169 | | 56; 114 | 4 times, and never under the old: **missed** |
+| `seq256k`, MB/s | 227; 626; 506 | 342; 456 | | 349; 448 | 2 times, likewise: **missed** |
+| CPU of `commit8k`, s/GB | 185; 252; 188 | 581; 347; 414 | 33; 26; 24 | 260; 177; 166 | |
+| 600 MB/s: hosts wrote | 446; 601; 598 | 589; 601 | | | |
+| p50, ms | 112; 2.9; 4.7 | 27; 9.1 | | | |
+| p99, ms | 10,820; 10; 78 | 1,878; 30 | | | The bare disk's and 2: **missed** |
+| Longest wait of a write, ms | 663; 63; 107 | 217; 127 | | | |
+| Splitters' CPU, s/GB | 6.4; 7.9; 8.3 | 7.1; 9.3 | | | 4: **missed** |
+| Nodes' | 21.3; 16.8; 17.3 | 17.8; 18.8 | | | |
+| etcd's | 2.8; 2.0; 2.5 | 3.5; 3.4 | | | |
+| A node's peak, MB | 2,283; 2,568; 2,248 | 2,943; 3,013 | | | |
+
+- In the calmer turns the new programs make 1.5 to 2.3 times the commits, and 1.6 times the transactions. In the second, writes without a flush are 12 and 27% slower, and the p50 and p99 at 600 MB/s three times as long.
+- **In the busy turn their commits fell to a third or a quarter, and the peers' only by a quarter to a half.** Polling may do harm when the host takes cores away. That is untested: the wait is known only for a whole turn, and the old programs' commits seem to have run before theirs.
+- The old programs have a p99 of seconds on a busy host too. The bare disk was not timed in this set.
+
+`VARVE_BIN` names each turn's programs. To save time, `bench.sustained` was changed to make its twelve restores side by side, after its figures are taken.
+
+    P="/usr/bin/python3 -m bench.peers --rounds 1 --effort auto"
+    $P --subjects varve qemu-nbd qemu --jobs commit8k commit8k-eight --megabytes 400     # 68 s
+    $P --subjects varve qemu-nbd --jobs pgbench-eight --seconds 8 --megabytes 1600       # 45 s
+    $P --subjects varve qemu --jobs zipf8k seq256k --megabytes 1600                      # 80 s
+    /usr/bin/python3 -m bench.sustained --rate 600 --nodes 6 --groups 12 --hosts 16 --threads 8 --seconds 20 --volume-size 32   # 85 s

@@ -138,7 +138,7 @@ In turn on a quiet machine of 32 cores, optimised. The 4 KiB job is [above](#pol
 So small writes take a fifth less CPU and carry a tenth less, both mostly for the polling, and large ones are level. About 1 s/GB of that fall is the benchmark's shorter wait. **No goal is met.** What is left is
 spread evenly over wake-ups, system calls and cold code in three processes, and we know of no single change that is worth more than a tenth.
 
-`baseline` took turns with 67304e9 in the runs that [the manual](../docs/performance.md#the-write-path) gives. It waits for its groups in turn, which adds to its CPU at 8 KiB.
+`baseline` took turns with 67304e9 in the runs that `docs/performance.md` gives at `6edc5e47`. It waits for its groups in turn, which adds to its CPU at 8 KiB.
 
 | `baseline` | MB/s | p50, ms | p99, ms | CPU, s/GB |
 | --- | --- | --- | --- | --- |
