@@ -31,17 +31,38 @@ be a whole state from the bypass's start on. Three were. In return, each write o
 
 ## What it found
 
-No wrong byte, in 575 faults. Nothing below has been reduced to a test, or traced in the code.
+No wrong byte, in 575 faults. [Some causes](#the-causes) were traced afterwards.
 
 | Seen | |
 | --- | --- |
-| **A gap in a `slow` group, with no copy lost.** Once | A host lost power, started, and was cut off 1.2 s later. The log failed over, and the splitter was restarted. `status` showed an open gap from that start, 4 s before any bypass. We guess that the step after the crash was half sent. The judge missed it, since a moved volume excuses all of that group's gaps. We met it while tracing the next row |
+| **A gap in a `slow` group, with no copy lost.** Once | A host lost power, started, and was cut off 1.2 s later. The log failed over, and the splitter was restarted. `status` showed an open gap from that start, 4 s before any bypass. The judge missed it, since a moved volume excuses all of that group's gaps. We met it while tracing the next row |
 | **A lag of 0 in that gap** | For 20 s, while the store's newest point became 30 s old, and also once the host wrote alone. Those writes were not saved, so the definition holds, but in every other gap of that run the lag was not 0 |
 | `gc` took over 200 s | Twice, and once more in a run of 27 faults without the new features. It is [a known issue](bugs/gc-takes-minutes-under-faults.md), but one began two minutes after the last fault |
 | `upkeep-node-unused` stayed for 150 s after the last fault | The store had answered the upkeep node with a 503. The advice was to start a node that was running |
 | `node-slow` stayed too | Probably true of that machine |
 | A fill from `latest` records a gap of 0.2 to 0.9 s as its volumes attach | It copies nothing, and no write lies inside. The manual reads as if there were none |
 | `status` beside `group delete` | Lists that group as having no leader, and says that its writes wait |
+
+## The causes
+
+**The gap was not a recorded one.** We first guessed that the step after the crash was half sent, but that opens a stretch of `first_copies`, which `status` does not list as a gap. By the logs and by reading:
+
+| Seconds | The record |
+| --- | --- |
+| -0.3 | One of the host's two volumes in that group has followed its primary. The other logs nothing until 16 s later |
+| 0 | The last settled moment. The host is cut off at 0.9 |
+| 3.3 | The log opens a new epoch |
+| 8.2 | `no-splitter`, with no open gap |
+| 11.8 | `gap`, open from 0, with a lag under 0.1 s. Both volumes are still `protected`, and their splitter is silent |
+
+`GroupShipper::lag()` counts every open gap of the log, so the log had none. But `GroupReport::gaps()` also shows the moments that await a splitter's word as an open gap, and the lag counts those only if they hide a saved write. None was made.
+That wait drops no record and only refuses moments, so it can neither lose a write nor serve a wrong moment.
+**We did not find what began the wait,** so it has no test. It showed only after the splitter was restarted, at 8.9. The rule that awaits a bypasser beside another splitter does not fit, since a restart keeps its name.
+
+**`status` beside a deletion.** `diagnose()` says `no-leader` of any listed group whose log gave no report, and does not ask whether the group still exists. [The case](../tests/known_issues/truth/status-beside-a-deletion.py) met it at the third and the fourth deletion.
+
+**`upkeep-node-unused`.** Only `UpkeepClient::is_usable()` clears the trouble, and only a collection or a pack's job calls that. It does not probe for 15 s after a failure, or for ten times the time that was wasted.
+[The case](../tests/known_issues/truth/upkeep-node-unused-lingers.py) first ran a collection as soon as the node was back, which showed it in one run of two. It now runs none.
 
 ## What went wrong with the check
 
