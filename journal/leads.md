@@ -46,3 +46,5 @@ Other labs were running, so one may have killed a process id that had been reuse
 - pgbench on QEMU's splitter fails in mkfs.ext4 with "Invalid argument".
 - A rollback of one write takes 3 s (0.3 s in 0.2.0), and `group delete` 2 s (0.07 s in 0.3.0). Neither is traced. `mirror --once` with nothing new takes 15 s for 7 groups.
 - At a load of 300 on 32 cores, a clone stored half of its source again, probably since the index waits only 0.5 s for another node. A splitter of 32 stalled volumes peaked at 136 MB there, where its test allows 128.
+- On a very busy host, commits fell to a third or a quarter, and the peers' far less. Polling is a suspect: [commit-roofline.md](commit-roofline.md#the-last-set-for-040).
+- One burst took 81 s and not 52, with a lag of at most 23 s. `status` may have known no lag for 25 s: [burst-benchmark.md](burst-benchmark.md#the-last-set-for-040).

@@ -213,3 +213,30 @@ A standby was once seen to take an unproven moment. That is no fault: it follows
 Seed 12171 of `bb838dac` restored writes that were sent 65 ms after the time asked for, with no warning. One node was dead, and one stood still while the third started. Its answer took 262 ms, and showed a clock that was at least 94 ms behind.
 A node with no time of its own gives a tie to the earlier clock. It then took its time to be known only to within that round trip, so its own clock seemed to agree, and no dispute was noted. The way back passed for a sharpening.
 But its own clock is read with no round trip, so the difference was proven. The dispute now stands: `Log.ALeaderThatStartsBesideOnePausedNodeMislabelsNothing`.
+
+## The last sweep for 0.4.0
+
+At `3c9451b1`, 14 of seeds 2,001 to 10,000 failed, though CI's first 2,000 passed. Most were the product's fault. At `c881bbd3`, three of the first 10,000 fail. None is mended.
+
+| Seed | What happens | What we know |
+| --- | --- | --- |
+| 3003 | With five wrong clocks of twelve, the judge allows `latest` no time at all | Each volume is as it truly was at that label, so we suspect the judge |
+| 4947 | All three nodes go back with their memory. The standby then holds a moment from 15 ms later, whose volumes were never so together | One volume had lost writes, and its splitter said so 40 ms after that moment. We do not know why the standby took it |
+| 5226 | After the same fault, simulated time stops | Samples of the stack show the batcher and `wait_shipped`, just after a node had begun to store data again |
+
+Every change shifts the seeds, so 2,000 that pass say little about the next 8,000. That sweep takes 15 minutes, and should come first, not last.
+
+## The planted bugs, all at once
+
+A run of all of them, 132 at `3c9451b1` and the rest at `c881bbd3`, missed four. It was split, and the first part was stopped before it had shown that each test passes without its bug.
+
+- Two bugs in thinning were hidden by the last look, a later defence against the same loss. Their test now also runs without that.
+- No test looked for a stale vouch among the records that are put back. One does now.
+- `report-a-bypass-for-one-volume` is still missed.
+
+Checking that a bug can still be planted says nothing of whether it is still caught.
+
+## The testers' cases
+
+Of 203 cases from earlier testers, run at `492da374` and later, 191 passed as they were, three of those only at a second try. Eleven passed as mended copies, mostly since a documented step had changed. `leader-crashes-starve-shipping` failed.
+They found four regressions that our own tests had not: a wiped primary was refused, each volume took one more descriptor, a store needed multipart uploads, and `gc` passed over packs that a routine collection had found too dear.

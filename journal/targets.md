@@ -8,9 +8,9 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 | --- | --- | --- |
 | The demo protects and restores, and the page on failures opens with the fault model | `scripts/demo`, and [the model](../docs/failures.md#the-fault-model) | Met |
 | Each of 0.3.0's 42 known issues is closed, or argued to be a limit | [Some are open, or only narrowed](../docs/known-issues.md) | **Missed** |
-| The testers' cases and their checker pass | No run of them all is recorded. [Three of a checker's five runs failed](../docs/performance/failures.md), with no write lost | **Missed** |
+| The testers' cases and their checker pass | [202 of 203 cases pass](simulator.md#the-testers-cases), 11 as mended copies. [Three of a checker's five runs failed](../docs/performance/failures.md), with no write lost | **Missed** |
 | The simulator draws memory snapshots and pauses, its judges lose their excuses, and the models cover the new rules | It [draws both](../docs/testing.md#the-simulator), with [narrower excuses](judges.md). No model has the clocks or thinning | Met in part |
-| 100,000 seeds pass | [No one build has run so many](judges.md#what-the-next-sweeps-found) | Not run |
+| 100,000 seeds pass | [Three of the first 10,000 fail](simulator.md#the-last-sweep-for-040) | **Missed** |
 | These families' code shrinks | Lines for [a start](never-roll-forward.md): 1,828 to 1,011. [Which disk](which-disk.md): 1,199 to 977. [Whose bucket](whose-bucket.md): 1,888 to 1,923. [Clocks](clock-readings.md): 695 to 796, and [more since](confirmed-labels.md). [etcd](etcd-barrier.md): 673 to 1,203 | **Missed** in three of five |
 
 ## The nightly burst
@@ -121,3 +121,13 @@ The first three rows are of [single runs of 15 minutes](../docs/performance/coll
 | Old credentials and keys are useless after a rotation under load | Not built | **Missed** |
 | A file of 2,000 groups is applied in 10 s, and again in 2 | [7.1 to 9.1 s, and 0.1](groups-file.md#time) | Met |
 | The console's jobs are tested in a browser | Not built: it changes nothing | **Missed** |
+
+## The last check
+
+| Target | Latest | |
+| --- | --- | --- |
+| CI takes under 30 minutes | 33, on 32 cores | **Missed** |
+| Every planted bug is caught | [147 of 148](simulator.md#the-planted-bugs-all-at-once) | **Missed** |
+| The guest tests pass | Five of seven at `68ce619b`, on an overloaded machine. One timed out, and one was stopped | **Missed** |
+| Every command is timed on a small and a large estate | [The large run was not finished](every-feature.md) | Met in part |
+| In a fresh clone the demo and the tests pass, and the package protects and restores | The tests at `c881bbd3`, and the rest at `68ce619b` | Met |
