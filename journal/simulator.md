@@ -226,6 +226,12 @@ At `3c9451b1`, 14 of seeds 2,001 to 10,000 failed, though CI's first 2,000 passe
 
 Every change shifts the seeds, so 2,000 that pass say little about the next 8,000. That sweep takes 15 minutes, and should come first, not last.
 
+## A refusal that was lifted too widely
+
+`is_slow_alone` keeps the earlier times when a lost leader's clock was the only slow one. A second model read it, and found it weaker than its comment: any agreement that comes after true time has caught up with the log "fits" it.
+So if all clocks were fast, and only the leader's was mended, the right clock is taken for a slow one. Those times were refused before. They now keep a warning if the hosts were right, and are exact if those were fast too and the store gave no date.
+We have not reproduced it. Counting only an agreement from before the catch-up should close it.
+
 ## The planted bugs, all at once
 
 A run of all of them, 132 at `3c9451b1` and the rest at `c881bbd3`, missed four. It was split, and the first part was stopped before it had shown that each test passes without its bug.
@@ -238,5 +244,5 @@ Checking that a bug can still be planted says nothing of whether it is still cau
 
 ## The testers' cases
 
-Of 203 cases from earlier testers, run at `492da374` and later, 191 passed as they were, three of those only at a second try. Eleven passed as mended copies, mostly since a documented step had changed. `leader-crashes-starve-shipping` failed.
+Of 203 cases from earlier testers, run at `492da374` and later, 191 passed as they were, three of those only at a second try. Eleven passed as mended copies, mostly since a documented step had changed. A second model found two of those weaker than their originals. `leader-crashes-starve-shipping` failed.
 They found four regressions that our own tests had not: a wiped primary was refused, each volume took one more descriptor, a store needed multipart uploads, and `gc` passed over packs that a routine collection had found too dear.
