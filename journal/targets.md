@@ -126,6 +126,7 @@ The first three rows are of [single runs of 15 minutes](../docs/performance/coll
 
 | Target | Latest | |
 | --- | --- | --- |
+| Every promise holds through 500 faults, on the last commit | [Two runs failed, and two had no verdict](second-checker.md#on-the-last-commit) | **Missed** |
 | CI takes under 30 minutes | 33, on 32 cores | **Missed** |
 | Every planted bug is caught | [147 of 148](simulator.md#the-planted-bugs-all-at-once) | **Missed** |
 | The guest tests pass | Five of seven at `68ce619b`, on an overloaded machine. One timed out, and one was stopped | **Missed** |
