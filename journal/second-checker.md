@@ -78,7 +78,7 @@ That wait drops no record and only refuses moments, so it can neither lose a wri
 
 Three runs at `c881bbd3`, beside `scripts/check-promises`, had 19.5 minutes. That script and one run were cut off with no verdict. The other two had 125 faults, 108,646 acknowledged writes and 890 exact restores. **Both failed.**
 
-- The mirror stayed at about the second minute, and the last `mirror --once` hung or exited with 3, on timeouts. The checker then called 15 restores of its `latest` wrong, since it expected the end of the run. Each named its true, old time. We did not find out whether the mirror or the second store is at fault.
+- The mirror stayed at about the second minute, and the last `mirror --once` hung or exited with 3, on timeouts. The checker then called 15 restores of its `latest` wrong, since it expected the end of the run. Each named its true, old time. We first blamed the mirror. But the checker never reads the pipe to which its second store logs, and a store that is started so hung after about 565 logged requests, with no mirror at all. The check was not repeated with that mended.
 - Two gaps began earlier than the checker allows, and two were in `slow` groups while a host was bypassed.
 
 No restore from the cluster, the first bucket or a standby was wrong.
