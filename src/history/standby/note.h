@@ -33,6 +33,13 @@ struct Pass {
   Spot next;
 };
 
+// What tells a first copy that has not ended from a disk that was put to another use meanwhile.
+struct UnfinishedCopy {
+  std::vector<Timestamp>
+      moments;          // The disk was all zeros, and was given only bytes of these. Empty if unknown.
+  std::string changes;  // As in its stamp when the copy stopped. Empty if that was a kill.
+};
+
 struct StandbyNote {
   std::optional<Held> held;
   std::optional<PendingStep> pending;
@@ -40,6 +47,7 @@ struct StandbyNote {
   std::map<std::string, std::string> filling;  // By volume: the identity of each that is written in place.
   std::string changed;                         // A volume whose disk was found to be another's.
   std::optional<Pass> pass;
+  std::map<std::string, UnfinishedCopy> copies;  // By volume, for those in `filling`.
 
   // The moment, unless some disk is known not to hold it even after the pending step.
   std::optional<Held> whole_moment() const {
