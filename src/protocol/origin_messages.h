@@ -19,6 +19,8 @@ struct Origin {
   Timestamp time;        // Zero if the position is in a gap, and so has no pin.
   std::string bookmark;  // The pin.
   Bytes grant;           // Lets the host that asked read this point, whatever becomes of the volume.
+  std::string host;      // That one. The grant also holds for a host that `user` has been moved to.
+  std::string user;      // As in the request.
 };
 
 // A group with such a pin cannot be deleted: it has the only copy of part of a live volume.

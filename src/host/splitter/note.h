@@ -44,7 +44,7 @@ struct RollbackPromise {
 };
 
 // The numbers are stored.
-enum class OriginStage : uint8_t { kEnded, kFilling, kChecking, kRefuted };
+enum class OriginStage : uint8_t { kEnded, kFilling, kChecking, kRefuted, kAbandoned };
 
 // See origin_disk.h.
 struct OriginNote {
@@ -55,6 +55,13 @@ struct OriginNote {
   uint64_t most_pending = 0;    // A map with more bytes is an old copy.
   bool is_new = false;          // The disk has not been served since.
   bool has_own_writes = false;  // It came with writes that no log has.
+  bool has_blind_spot = false;  // A write has replaced bytes that can no longer be checked.
+};
+
+// A `--from` that a state directory has acted on.
+struct UsedClaim {
+  uint64_t sum = 0;
+  Position position;  // What it was resolved to, or zero.
 };
 
 // What 0.1.0 kept in place of a Sighting. open_note() turns it into one.
@@ -130,6 +137,8 @@ struct Note {
   OriginNote origin;
 
   std::optional<CleanCheck> went_alone;  // When it was bypassed, or started alone, until it logs again.
+
+  std::vector<UsedClaim> used_claims;  // The last few, the oldest first. A note of 0.4.0 has only `claim`.
 
   // Returns whether that changes anything.
   bool forbid_going_alone() {

@@ -27,6 +27,8 @@ struct PendingChange {
   std::vector<Range> removed;
   std::vector<OverwrittenSum> sums;
   uint64_t compared_sums = 0;  // So many of the oldest go.
+  std::vector<Range> begun;    // A fill's disk is about to be written there.
+  bool lists_begun = false;    // Release 0.4.0 did not.
 };
 
 std::string make_entry(const PendingChange& change);

@@ -30,6 +30,8 @@ struct Traces {
   uint64_t disk_sectors = 0;  // For a partition, as `sectors` for the whole disk.
 
   Duration open_for{};  // No `writer`, and none that has closed it since the last reading, opened it earlier.
+
+  uint64_t subvolume = 0;  // On btrfs, where a snapshot has its original's inode and birth time.
 };
 
 enum class Change : uint8_t {

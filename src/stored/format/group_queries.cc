@@ -45,7 +45,7 @@ std::vector<Outage> GroupState::unproven_stretches() const {
 }
 
 bool GroupState::is_protected() const {
-  if (std::max(gaps.size(), first_copies.size()) >= kMaxOutages) return false;
+  if (std::max(gaps.size(), first_copies.size()) >= kMaxOutages || !awaited_disks.empty()) return false;
   return !volumes.empty() && std::ranges::all_of(volumes, [](const auto& entry) {
     const VolumeState& volume = entry.second;
     return volume.phase == VolumePhase::kProtected && !volume.must_vouch() && !volume.given_up &&

@@ -90,6 +90,7 @@ void note_copying(GroupState& state, Timestamp since) {
     for (const auto& [id, volume] : state.volumes) {
       if (volume.phase == VolumePhase::kFirstCopy) unnoted.insert(volume.name);
     }
+    for (const std::string_view name : volumes_to_come(state)) unnoted.insert(name);
   }
   std::vector<FirstCopy>& copying = state.copying;
   for (FirstCopy& copy : copying) {
@@ -141,6 +142,7 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     if (details.found_by_recheck) from = std::min(from, volume.rechecked_since.value_or(from));
     if (details.fails_check)
       from = std::min(from, std::exchange(volume.unchecked_since, std::nullopt).value_or(from));
+    if (details.abandons_check) abandon_check(state, volume);
     if (details.is_unchecked) volume.unchecked_since = volume.unchecked_since.value_or(time);
     if (const auto& change = details.outside_change) {
       const bool was_cut_off = change->may_precede_silence && time < volume.silent_until + kLongestUnchecked;
@@ -204,7 +206,13 @@ void assign(GroupState& state, const Record& record) {
 
 void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
+  note_origin_change(state, details);
   if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
+  if (details.origin_change && state.first_point && !volumes_to_come(state).empty()) {
+    open_outage(state.first_copies, record.time - 1ns);
+    note_copying(state, record.time - 1ns);
+  }
+  if (!details.no_longer_named.empty()) state.close_finished_outages();
   VolumeState& volume = state.volumes.at(record.volume);
   volume.host = details.host;
   volume.session = details.session;
@@ -285,6 +293,7 @@ void retire(GroupState& state, const Record& record) {
   if (state.retired.size() > kMaxVolumesInGroup)
     state.retired.erase(
         std::ranges::min_element(state.retired, {}, [](const auto& entry) { return entry.second; }));
+  forget_named_with(state, volume.name);
   state.volumes.erase(record.volume);
   count_splitters(state);
   state.close_finished_outages();
@@ -492,20 +501,25 @@ void GroupState::apply(const Record& record) {
     case RecordKind::kCompared:
       note_finding(*this, record);
       break;
-    default:
-      if (!apply_from_splitter(*this, volumes.at(record.volume), record)) return;
+    default: {
+      VolumeState& volume = volumes.at(record.volume);
+      const bool is_news = apply_from_splitter(*this, volume, record);
+      const bool was_awaited = record.kind != RecordKind::kDetach && stop_awaiting(*this, volume.name);
+      if (!is_news && !was_awaited) return;
+    }
   }
   last_news = position;
   news_hash = hash;
 }
 
 void GroupState::close_finished_outages() {
-  if (!any_in_phase(*this, VolumePhase::kResync)) close_outage(gaps, time);
+  if (!any_in_phase(*this, VolumePhase::kResync) && !is_between_origins(*this)) close_outage(gaps, time);
   end_finished_rollback(*this);
   note_copying(*this, time);
   if (none_of_volumes(*this, &VolumeState::mismatch) && none_of_volumes(*this, &VolumeState::awaits_repair))
     close_outage(suspect, time);
   if (any_in_phase(*this, VolumePhase::kFirstCopy) || is_a_mix(*this)) return;
+  if (is_between_origins(*this) || !volumes_to_come(*this).empty()) return;
   close_outage(first_copies, time);
   if (!first_point && !volumes.empty()) first_point = time;
 }

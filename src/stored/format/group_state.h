@@ -225,6 +225,8 @@ struct GroupState {
   // Set while one splitter has every volume: since when, or when it last reported a bypass.
   std::optional<Timestamp> one_splitter_since;
 
+  std::map<std::string, AwaitedDisk> awaited_disks;  // By the volume's name: see origin_change.h.
+
   LogMark mark() const { return {position, hash}; }
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().

@@ -9,6 +9,7 @@
 #include "base/util/ids.h"
 #include "base/util/range.h"
 #include "base/util/time.h"
+#include "stored/format/origin_change.h"
 
 namespace varve {
 
@@ -133,6 +134,8 @@ struct Attach {
   Unused primary;
   Timestamp last_seen;    // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
   uint64_t state_id = 0;  // Names the splitter's state directory. Zero before 0.4.0.
+  std::optional<OriginChange> origin_change;
+  std::vector<std::string> no_longer_named;  // Awaited volumes that its splitter has been started without.
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
@@ -210,6 +213,7 @@ struct Lapse {
   bool fails_check = false;    // It begins where that check did.
   uint64_t unfilled_disk = 0;  // As Checked's `whole_disk`, of one that is being filled.
   Position origin;             // In its first lapse: the point of this volume that it is to hold.
+  bool abandons_check = false;  // Part of it can never be compared, so the moments so far stay unproven.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -1,0 +1,79 @@
+#include "stored/format/origin_change.h"
+
+#include <set>
+
+#include "stored/format/group_state.h"
+
+namespace varve {
+namespace {
+
+// One that keeps the gap open is still awaited, as another splitter's volume would be.
+void take_off(GroupState& state, const auto& is_meant) {
+  for (auto& [name, awaited] : state.awaited_disks) {
+    if (is_meant(name, awaited)) awaited.named_with.clear();
+  }
+  std::erase_if(state.awaited_disks,
+                [](const auto& entry) { return entry.second.named_with.empty() && !entry.second.is_behind; });
+}
+
+void begin(GroupState& state, const std::string& first, const OriginChange& change) {
+  const auto known = state.awaited_disks.find(first);
+  const bool follows = known != state.awaited_disks.end() && known->second.position == change.position;
+  if (follows && !known->second.named_with.empty()) return;
+  const auto is_behind = [&](const VolumeState& volume) {
+    return volume.phase != VolumePhase::kFirstCopy && volume.written_at > change.time;
+  };
+  for (const auto& [id, volume] : state.volumes) {
+    if (change.is_of_group && !follows && is_behind(volume) && volume.disk.origin != change.position)
+      state.awaited_disks[volume.name] = {change.from, change.position, "", true};
+  }
+  for (const std::string& name : change.volumes) {
+    const std::optional<VolumeId> id = state.find_volume(name);
+    state.awaited_disks[name] = {change.from, change.position, first, id && is_behind(state.volumes.at(*id))};
+  }
+}
+
+}  // namespace
+
+void note_origin_change(GroupState& state, const Attach& attach) {
+  if (!attach.no_longer_named.empty()) {
+    take_off(state, [&](const std::string& name, const AwaitedDisk& awaited) {
+      return awaited.named_with == attach.volume && std::ranges::count(attach.no_longer_named, name) > 0;
+    });
+  }
+  if (attach.origin_change) begin(state, attach.volume, *attach.origin_change);
+}
+
+bool stop_awaiting(GroupState& state, const std::string& volume) {
+  if (state.awaited_disks.erase(volume) == 0) return false;
+  state.close_finished_outages();
+  return true;
+}
+
+void forget_named_with(GroupState& state, const std::string& volume) {
+  state.awaited_disks.erase(volume);
+  take_off(state, [&](auto&, const AwaitedDisk& awaited) { return awaited.named_with == volume; });
+}
+
+bool is_between_origins(const GroupState& state) {
+  return std::ranges::any_of(state.awaited_disks, [](const auto& entry) { return entry.second.is_behind; });
+}
+
+std::vector<std::string_view> volumes_to_come(const GroupState& state) {
+  if (state.awaited_disks.empty()) return {};
+  std::set<std::string_view> names;
+  for (const auto& [name, awaited] : state.awaited_disks) names.insert(name);
+  for (const auto& [id, volume] : state.volumes) names.erase(volume.name);
+  return {names.begin(), names.end()};
+}
+
+std::string explain_awaited_disk(const GroupState& state) {
+  const auto& [name, awaited] = *std::ranges::max_element(
+      state.awaited_disks, {}, [](const auto& entry) { return entry.second.is_behind; });
+  return fmt::format("{} has yet to follow the volumes that were started from {}: start it{}", name,
+                     awaited.from,
+                     state.find_volume(name) ? " on the disk that it is to go on with, or retire it"
+                                             : ", or take it off its splitter's command line");
+}
+
+}  // namespace varve
