@@ -139,7 +139,7 @@ struct CollectorStatus {
   Duration took{};
   Timestamp last_look_inside;    // For half-dead packs,
   uint64_t looked_at_bytes = 0;  // and what that downloaded.
-  PackId scrubbed_until;
+  PackId scrubbed_until;         // Only releases up to 0.4.0 use it.
   std::vector<Damage> damage;
   std::optional<Timestamp> failing_since;  // Set with `trouble`.
   bool has_more = false;                   // The last collection left work for want of memory.
@@ -152,6 +152,9 @@ struct CollectorStatus {
   std::optional<Timestamp> last_whole_scrub;  // When it last came to the end of the packs.
   std::string upkeep_node_trouble;            // Why the last collection did without it, if there is one.
   std::vector<std::string> lifecycle_rules;   // The harmful ones, as the node that answers last saw them.
+  uint64_t scrub_place = 0;                   // In the pass: see scrub_pass.h.
+  ObjectSet::Encoded being_scrubbed;          // Handed out, with no result yet.
+  std::optional<Timestamp> timelines_scrubbed_at;  // All whose turn came before have been read.
 
   static constexpr size_t kMostSuspects = 1000;
 };
