@@ -15,6 +15,7 @@ constexpr Duration kNoteLasts = 30s;
 struct Recheck {
   uint64_t reached = 0;
   bool found_difference = false;
+  bool has_every_sum = false;  // Of what has been overwritten before its turn.
 };
 
 // See recheck.h.

@@ -66,7 +66,7 @@ struct VolumeState {
   std::optional<Timestamp> vouched_until;  // Set while the splitter may go on alone.
   Doubt doubt = Doubt::kNone;
   Timestamp doubted_since;                 // The last moment before the first recovery that it was away for.
-  std::optional<Timestamp> doubt_expires;  // Later moments are unproven, and not refused.
+  std::optional<Timestamp> doubt_expires;  // Later moments are unproven, and nothing waits.
   Position session_began;
   std::optional<Timestamp> rechecked_since;  // Set while its splitter may yet find later moments wrong.
   Timestamp held_since;                      // As `doubted_since`, without doubts that were given up.
@@ -104,6 +104,7 @@ struct VolumeState {
   uint64_t unfilled_disk = 0;                // As in the last Lapse that had one, until that disk is whole.
   bool is_filling = false;                   // That disk is the present one.
   PresentDisk disk;
+  std::optional<Timestamp> no_bypass_until;  // The latest of any Checked, unless its splitter does not say.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -238,8 +239,8 @@ struct GroupState {
 
   void close_finished_outages();
 
-  // Moments that may lack saved writes, since no splitter that knew its last write has vouched for them. Once
-  // settled they can be restored, with a warning. In order, and disjoint.
+  // Moments that may lack acknowledged writes, since no splitter that knows of those has vouched for them. In
+  // order, and disjoint.
   std::vector<Outage> unproven_stretches() const;
 
   // Every volume's history equals its primary, as far as the log knows.

@@ -153,6 +153,9 @@ struct Vouch {
 
   // If an operator may later order a bypass: the newest log time that it has heard of. See bypass_rule.h.
   std::optional<Timestamp> may_bypass_after;
+
+  // Its recheck has ended, and has compared every byte, also those that were overwritten before their turn.
+  bool has_compared_all = false;
 };
 
 struct Detach {
@@ -178,6 +181,7 @@ struct Checked {
   Unused host_time;
   std::optional<Acknowledged> acknowledged;  // A splitter before 0.4.0 does not say.
   uint64_t whole_disk = 0;  // A checksum of its primary's identity, unless that is being filled or checked.
+  std::optional<Timestamp> no_bypass_until;  // See bypass_rule.h. A splitter up to 0.4.0 does not say.
 };
 
 // Someone else has changed the primary, or put another in its place.
