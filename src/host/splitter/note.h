@@ -57,6 +57,7 @@ struct OriginNote {
   bool is_new = false;          // The disk has not been served since.
   bool has_own_writes = false;  // It came with writes that no log has.
   bool has_blind_spot = false;  // A write has replaced bytes that can no longer be checked.
+  bool is_verified = false;     // By a restore or a standby, and unchanged until it was first served.
 };
 
 // A `--from` that a state directory has acted on.

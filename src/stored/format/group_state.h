@@ -105,6 +105,7 @@ struct VolumeState {
   bool is_filling = false;                   // That disk is the present one.
   PresentDisk disk;
   std::optional<Timestamp> no_bypass_until;  // The latest of any Checked, unless its splitter does not say.
+  Timestamp used_unchecked_at;               // During a check, the moments up to here are exact all the same.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }

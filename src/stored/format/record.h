@@ -156,6 +156,9 @@ struct Vouch {
 
   // Its recheck has ended, and has compared every byte, also those that were overwritten before their turn.
   bool has_compared_all = false;
+
+  // Nothing unchecked of its disk has been read or copied, or else a restore or a standby had verified that.
+  bool used_only_checked = false;
 };
 
 struct Detach {
@@ -182,6 +185,7 @@ struct Checked {
   std::optional<Acknowledged> acknowledged;  // A splitter before 0.4.0 does not say.
   uint64_t whole_disk = 0;  // A checksum of its primary's identity, unless that is being filled or checked.
   std::optional<Timestamp> no_bypass_until;  // See bypass_rule.h. A splitter up to 0.4.0 does not say.
+  bool used_only_checked = false;            // As in Vouch.
 };
 
 // Someone else has changed the primary, or put another in its place.
@@ -213,10 +217,10 @@ struct Lapse {
   std::optional<Timestamp> bypassed_at;
 
   // For a disk that is served on the word of `protect --from`: see host/splitter/origin_disk.h.
-  bool is_unchecked = false;   // Moments from here on are unproven until the check ends.
-  bool fails_check = false;    // It begins where that check did.
-  uint64_t unfilled_disk = 0;  // As Checked's `whole_disk`, of one that is being filled.
-  Position origin;             // In its first lapse: the point of this volume that it is to hold.
+  bool is_unchecked = false;    // Moments from here on are unproven until the check ends.
+  bool fails_check = false;     // It begins where that check did.
+  uint64_t unfilled_disk = 0;   // As Checked's `whole_disk`, of one that is being filled.
+  Position origin;              // In its first lapse: the point of this volume that it is to hold.
   bool abandons_check = false;  // Part of it can never be compared, so the moments so far stay unproven.
 };
 

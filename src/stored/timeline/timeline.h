@@ -80,6 +80,7 @@ struct Activity {
   uint64_t random_bytes = 0;  // In writes that look encrypted or compressed.
   uint64_t copied_bytes = 0;  // The same two for first copies and resyncs, which the others leave out.
   uint64_t copied_random_bytes = 0;
+  uint64_t zeroed_bytes = 0;  // Or discarded. Spans that were closed by releases up to 0.4.0 do not say.
 };
 
 struct Span {
