@@ -6,6 +6,7 @@
 #include "base/runtime/offload.h"
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
+#include "node/ship/later_verdicts.h"
 
 namespace varve {
 namespace {
@@ -250,6 +251,7 @@ Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, Windows windows) {
 }
 
 Task<> GroupShipper::commit(Draft draft) {
+  add_later_verdicts(draft.catalogue.state, log_->committed());
   if (now() > draft.is_examined_until)
     co_await catalogue_.examine(catalogue_.published().value(), draft.catalogue, draft.referents);
   const auto decided = co_await catalogue_.decide(std::move(draft.catalogue), draft.referents);

@@ -122,7 +122,8 @@ Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Durat
                            : "it is in a gap or a first copy, or a splitter has not vouched for it: "
                              "`varve status` says which, and what to do");
     }
-    const bool all_shipped = published && published->state.position == log_->committed().position;
+    // The store is ahead of a node that has gone back with its memory, until that finds out.
+    const bool all_shipped = published && published->state.position >= log_->committed().position;
     if (in_log && !all_shipped && (!hurried || (queue_.windows().empty() && !is_hurried()))) {
       hurry();
       hurried = true;
