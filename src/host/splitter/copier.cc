@@ -83,7 +83,7 @@ Task<> Copier::pass_over_replaced() {
     co_await log_.wait_until_saved(log_.last_appended());
     if (is_outdated()) co_return;
     for (const Range& range : replaced) {
-      if (range.length >= kPiece) ledger_.mark_copied(range);
+      if (range.length >= kPiece) mark_copied(range);
     }
   }
 }
@@ -183,6 +183,14 @@ void Copier::append(Record record) {
   log_.append(std::move(record));
 }
 
+// A note that no longer has the range must know how far the log had come, or it would trust a log that has
+// lost the copy.
+void Copier::mark_copied(Range range) {
+  WriteId& acknowledged = ledger_.note().acknowledged;
+  acknowledged = std::max(acknowledged, log_.progress().saved);
+  ledger_.mark_copied(range);
+}
+
 Task<> Copier::wait_for_room(uint64_t allowed) {
   Range copied;
   while (!unsaved_.empty() && (unsaved_bytes_ > allowed || unsaved_.front().last <= log_.progress().saved)) {
@@ -190,7 +198,7 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
     copied = unsaved_.front().covered;
     // Most of the run has been cleared before, so only its part that is still dirty is looked at.
     if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && cleans_ && !is_outdated())
-      ledger_.mark_copied(Range::between(dirty->offset, copied.end()));
+      mark_copied(Range::between(dirty->offset, copied.end()));
     const uint64_t bytes = unsaved_.front().bytes;
     unsaved_bytes_ -= bytes;
     unsaved_.pop_front();

@@ -83,6 +83,7 @@ class Copier {
   Task<> pass_over_replaced();
   void append_zeros(const WritePath::Watch& watch, Range range);
   void append(Record record);
+  void mark_copied(Range range);
   Task<> wait_for_room(uint64_t allowed);
   Task<> wait_for_uplink();
   bool is_outdated() const { return generation_ != ledger_.generation() || !path_.logging_period(); }

@@ -104,6 +104,32 @@ TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
   }
 }
 
+TEST(Blackout, ACopyThatEveryJournalLostIsMadeAgainBeforeTheGapEnds) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Site site(estate);
+        site.host.options.copy_rate = 20'000'000;
+        co_await site.begin();
+        const auto phase = [&]() -> Task<VolumePhase> {
+          co_return (co_await estate.state()).volumes.begin()->second.phase;
+        };
+        site.host.cut_off();
+        co_await site.write({0, 512});
+        co_await site.write({kFirst.offset, kMiB});
+        co_await sleep_for(20s);
+        estate.network.heal();
+        while (co_await phase() != VolumePhase::kResync) co_await sleep_for(1ms);
+        co_await sleep_for(20ms);
+        site.copy_disks();
+        while (co_await phase() != VolumePhase::kProtected) co_await sleep_for(1ms);
+        co_await site.black_out();
+        while (co_await phase() != VolumePhase::kProtected) co_await sleep_for(1ms);
+        const Timestamp end = (co_await estate.state()).gaps.back().to.value();
+        EXPECT_TRUE(co_await estate.restore(end) == site.host.primary->content());
+      },
+      kGapPolicy);
+}
+
 // Returns a moment at which history has the second write without the first. The store is down, so the
 // comparison has got nowhere.
 Task<Timestamp> write_after_a_lost_write(Site& site, bool is_lost) {
