@@ -187,6 +187,7 @@ Task<> Volume::change_size(uint64_t size) {
 
 Task<> Volume::wait_out_gap() {
   for (const Instant began = now(); replica_.path.is_alone(); co_await sleep_for(100ms)) {
+    if (const auto& failure = replica_.path.failure()) throw Error(*failure);
     if (now() - began > kHistoryPatience)
       throw Error(ErrorCode::kUnavailable, "it cannot be resized inside a gap");
   }
