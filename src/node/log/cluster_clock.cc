@@ -62,6 +62,22 @@ size_t count_near(const auto& round, Duration offset, Duration distance) {
       round, [&](const auto& peer) { return abs(peer.second.offset - offset) <= distance; });
 }
 
+// Beside many wrong clocks the median is the outermost of the right ones, which is often a guess at one that
+// answered slowly. If most clocks rule it out, the nearest of `offsets` that most allow takes its place.
+Duration nearest_that_most_allow(Duration median, std::vector<Duration> offsets,
+                                 const std::vector<LeadBounds>& clocks) {
+  std::ranges::sort(offsets, {}, [&](Duration offset) { return std::pair(abs(offset - median), offset); });
+  for (const Duration slack : {Duration{}, kAgreement}) {
+    for (const Duration offset : offsets) {
+      const size_t allowing = std::ranges::count_if(clocks, [&](const LeadBounds& clock) {
+        return clock.least - slack <= offset && offset <= clock.most + slack;
+      });
+      if (allowing * 2 > clocks.size()) return offset;
+    }
+  }
+  return median;
+}
+
 }  // namespace
 
 ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store)
@@ -225,7 +241,8 @@ Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes)
         const Duration rival = offset_ + lead;
         if (lead == 0s || rival < earliest || rival > peer.offset) continue;
         if (abs(known.offset - offset_) > kTimeTolerance + margin_) continue;
-        undecided[nodes[index]] = {.offset = rival, .round_trip = peer.round_trip};
+        undecided[nodes[index]] = {
+            .offset = rival, .round_trip = peer.round_trip, .possible = {rival, rival}};
         co_return;
       }
       round[nodes[index]] = known;
@@ -252,6 +269,7 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
   const auto is_possible = [&](Duration offset) { return offset >= earliest && offset <= read.offset; };
   const std::array guesses{is_new ? offset_ : peer.offset, offset_, peers_.at(self_).offset};
   const auto guess = std::ranges::find_if(guesses, is_possible);
+  read.possible = {earliest, read.offset};
   read.offset = guess != guesses.end() ? *guess : std::clamp(offset_, earliest, read.offset);
   if (!is_new && peer.life == read.life) {
     const Duration moved = read.offset - read.over_steady - (peer.offset - peer.over_steady);
@@ -287,7 +305,10 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
   // Silent nodes and ties count for the time that this node has. If it has none, a tie goes to the earlier
   // clock, since a log never comes back from the future. The store breaks a tie before either.
   if (std::exchange(has_time_, true)) offsets.resize(listed | 1, offset_);
-  Duration offset = medians_of(std::move(offsets)).first;
+  std::vector<LeadBounds> clocks;
+  for (const auto& [node, peer] : round) clocks.push_back(peer.possible);
+  clocks.resize(offsets.size(), {offset_, offset_});
+  Duration offset = nearest_that_most_allow(medians_of(offsets).first, offsets, clocks);
   if (has_changed()) note_event();
   if (most - least > kStoreResolution) {
     if (has_changed()) co_await ask_store();

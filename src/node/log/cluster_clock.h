@@ -74,6 +74,7 @@ class ClusterClock {
     uint64_t life = 0;
     Duration over_steady{};   // From its own monotonic clock. Only a step changes that.
     bool keeps_pace = false;  // That monotonic clock has run evenly with ours.
+    LeadBounds possible;      // The offsets that the last round trip leaves open.
   };
   using Round = std::map<NodeName, Peer>;
 

@@ -73,6 +73,23 @@ TEST(Log, AMinorityOfWrongClocksMovesNoLog) {
   }
 }
 
+TEST(Log, OneSlowAnswerBesideManyWrongClocksDoesNotSetTheTime) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(7);
+        for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(10min);
+        cluster.machine("n7").process.set_step_time(3ms);
+        for (int round = 0; round < 3; ++round) {
+          cluster.kill("n1");
+          co_await cluster.start("n1");
+          co_await sleep_for(1s);
+          const Timestamp time = cluster.machine("n1").running->logs->cluster_time();
+          EXPECT_LT(std::chrono::abs(time - cluster.world.true_time()) / 1us, 2000);
+        }
+      },
+      3);
+}
+
 // Half a minute that ends with a write.
 Task<> pass(TestHost& host, bool is_idle) {
   for (int second = 1; second <= 30; ++second) {
