@@ -340,7 +340,7 @@ Task<> Nemesis::excuse_groups_led_by(const Machine& machine, Window times) {
   std::set<std::string> led;
   for (; world_.true_time() < times.to; co_await sleep_for(1ms)) {
     // A node that is this slow may read no clock in time, and finds out only once it has its speed back.
-    if (step_times_[&machine] > 1ms) {
+    if (crawls_.contains(&machine) && crawls_.at(&machine).to == Timestamp::max()) {
       times.to = std::max(times.to, world_.true_time() + 1s + 10 * estate_.plan.latency);
       for (const std::string& group : led) estate_.excuses.standstills[group].back().to = times.to;
     }
@@ -368,9 +368,11 @@ Task<> Nemesis::stand_still() {
   estate_.excuses.longest_standstill = std::max(estate_.excuses.longest_standstill, span);
   // Its logs may refuse the times from its last reading until it has found out.
   const Duration round = 1s + 10 * estate_.plan.latency;
+  Window times{world_.true_time() - round, world_.true_time() + span + round};
+  if (const auto crawl = crawls_.find(&machine); crawl != crawls_.end() && crawl->second.to > times.from)
+    times.from = crawl->second.from - round;
   Scope watching;
-  watching.spawn(
-      excuse_groups_led_by(machine, {world_.true_time() - round, world_.true_time() + span + round}));
+  watching.spawn(excuse_groups_led_by(machine, times));
   // A host may share the machine.
   Machine& host = pick(world_, hosts_);
   const bool has_host = world_.chance(0.4) && !std::exchange(host.claimed, true);

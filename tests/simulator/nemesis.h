@@ -26,6 +26,7 @@ class Nemesis {
   Task<> reset_connections();
   Task<> lose_packets();
   Task<> slow_disk();
+  void set_step_time(Machine& node, Duration step);
   Task<> slow_processors();
   Task<> thin_link();
   Task<> fill_disk();
@@ -87,7 +88,7 @@ class Nemesis {
   size_t removed_ = 0;                    // Nodes that are not admitted again yet.
   const Machine* wrong_clock_ = nullptr;  // Until the others have had time to notice that it is mended.
   int network_faults_ = 0;
-  std::map<const Machine*, Duration> step_times_;
+  std::map<const Machine*, Window> crawls_;  // Each node's last spell of being too slow to read a clock.
   size_t broken_ = 0;  // Processes whose journal may have failed, and that are not restarted yet.
   World& world_;
   std::deque<HostMachine>& hosts_;

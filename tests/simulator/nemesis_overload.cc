@@ -5,6 +5,13 @@
 
 namespace varve::sim {
 
+void Nemesis::set_step_time(Machine& node, Duration step) {
+  node.process.set_step_time(step);
+  const bool was_crawling = crawls_.contains(&node) && crawls_.at(&node).to == Timestamp::max();
+  if (step > 1ms && !was_crawling) crawls_[&node] = {.from = world_.true_time()};
+  if (step <= 1ms && was_crawling) crawls_.at(&node).to = world_.true_time();
+}
+
 // One node, or all. At the slow end a node falls seconds behind, and its peers take it for dead.
 Task<> Nemesis::slow_processors() {
   std::vector<Machine*> nodes = {&any_node()};
@@ -15,10 +22,10 @@ Task<> Nemesis::slow_processors() {
   const Duration step = spread(world_, 100us, 20ms);
   const std::string who = nodes.size() == 1 ? nodes.front()->name() : "every node";
   spdlog::info("FAULT: each step of {} takes {} us", who, step / 1us);
-  for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = step);
+  for (Machine* node : nodes) set_step_time(*node, step);
   co_await sleep_for(spread(world_, 500ms, 15s));
   spdlog::info("FAULT ENDS: {} has its speed back", who);
-  for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = {});
+  for (Machine* node : nodes) set_step_time(*node, {});
 }
 
 Task<> Nemesis::thin_link() {
