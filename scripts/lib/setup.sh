@@ -36,14 +36,17 @@ install_packages() {
   done
 }
 
-# Debian has no small S3 server. Without MinIO its tests are skipped, and say so; under CI they fail.
-install_minio() {
-  if [[ ! -x build/minio/bin/minio ]] && command -v micromamba >/dev/null; then
-    step "Installing MinIO from conda-forge"
-    micromamba create -qy -p "$PWD/build/minio" --override-channels -c conda-forge minio-server >&2
+# install_from_conda_forge PACKAGE PROGRAM: for what Debian lacks. Puts the program on the PATH.
+install_from_conda_forge() {
+  if [[ ! -x build/$2/bin/$2 ]] && command -v micromamba >/dev/null; then
+    step "Installing $1 from conda-forge"
+    micromamba create -qy -p "$PWD/build/$2" --override-channels -c conda-forge "$1" >&2
   fi
-  PATH=$PWD/build/minio/bin:$PATH
+  PATH=$PWD/build/$2/bin:$PATH
 }
+
+# Without MinIO its tests are skipped, and say so; under CI they fail.
+install_minio() { install_from_conda_forge minio-server minio; }
 
 # build PRESET [TARGET...]: the preset is one of CMakePresets.json.
 build() {

@@ -1,4 +1,7 @@
-"""Each case shows a bug of docs/known-issues.md, so it is expected to fail. No outcome fails the run."""
+"""Each case shows a bug of docs/known-issues.md, so it is expected to fail, and no outcome fails the run.
+
+Those in fixed/ showed bugs that are gone. They run instead with --fixed, and must pass.
+"""
 
 import contextlib
 import os
@@ -75,3 +78,9 @@ def test_known_issue(case, verdicts):
         pytest.xfail(verdict)
     if not verdict.startswith("the bug does not show:"):
         pytest.skip(f"{case.stem}: {verdict}")
+
+
+@pytest.mark.timeout(0)
+@pytest.mark.parametrize("case", sorted(HERE.glob("fixed/*.py")), ids=lambda case: case.stem)
+def test_fixed(case, verdicts):
+    assert verdicts[case].result().startswith("the bug does not show:")
