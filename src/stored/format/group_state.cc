@@ -236,7 +236,7 @@ void attach(GroupState& state, const Record& record) {
 // Returns whether it changes more than how far the volume is vouched for.
 bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   const auto details = decode<Vouch>(record.payload);
-  auto [until, rechecks, says_it_was_away, may_bypass_after] = details;
+  auto [until, rechecks, says_it_was_away, may_bypass_after, has_compared_all, used_only_checked] = details;
   // If this is still set, it is back from a clean stop too soon to have started alone.
   const bool was_away = says_it_was_away && !volume.may_start_alone;
   if (was_away && volume.vouched_until) {
