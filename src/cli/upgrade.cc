@@ -114,7 +114,7 @@ Task<> prepare(Invocation& invocation, const pid_t& running) {
   Etcd etcd(etcd_options(invocation.config().etcd));
   const bool is_switched = (co_await load_protocol(etcd)).is_switched();
   if (!is_switched) {
-    keep_program(running, invocation.config().node.data_dir);
+    keep_program(HeldProcess(running), invocation.config().node.data_dir);
     co_await note_installed(etcd, name, VARVE_VERSION);
   }
   invocation.print(

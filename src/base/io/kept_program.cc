@@ -21,8 +21,9 @@ constexpr const char* kIsKept = "VARVE_IS_OLD_PROGRAM";
 
 }  // namespace
 
-void keep_program(pid_t process, const fs::path& directory) {
-  const fs::path program = fmt::format("/proc/{}/exe", process);
+void keep_program(const HeldProcess& process, const fs::path& directory) {
+  const std::shared_ptr<Descriptor> open = process.open_program();
+  const fs::path program = fmt::format("/proc/self/fd/{}", open->number());
   const fs::path part = directory / fmt::format("{}.{}", kFile, ::getpid());
   const Defer tidy([&] { ::unlink(part.c_str()); });
   try {

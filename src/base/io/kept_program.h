@@ -2,15 +2,15 @@
 // in between could do no work, so the program that runs is kept in its own directory, and is run again.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <vector>
+
+#include "base/io/held_process.h"
 
 namespace varve {
 
 // Copies the program of that process, even if its file has been deleted. It blocks.
-void keep_program(pid_t process, const std::filesystem::path& directory);
+void keep_program(const HeldProcess& process, const std::filesystem::path& directory);
 
 // False in a process that is the kept program.
 bool has_kept_program(const std::filesystem::path& directory);

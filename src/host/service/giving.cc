@@ -89,14 +89,14 @@ class Handover {
       const Duration limit = start_limit(station_.primaries.size()) + kGrace;
       co_await with_timeout(limit, "its start", bequeath(std::move(bequest), connections));
       if (wish_.keeps_listener) connections.acceptor->disown();
-      spdlog::info("process {} has taken over. Requests waited for {} ms", link_.peer(),
+      spdlog::info("process {} has taken over. Requests waited for {} ms", link_.peer().id(),
                    (now() - paused) / 1ms);
       co_return true;
     } catch (const Error& error) {
       spdlog::error("the successor failed, so this splitter serves on: {}", error.what());
     }
     co_await tell(encode(Verdict{false}));
-    if (link_.peer() > 0 && !link_.has_peer_gone()) ::kill(link_.peer(), SIGKILL);  // It has our state.
+    if (!link_.has_peer_gone()) link_.peer().signal(SIGKILL);  // It has our state.
     co_await station_.reopen(std::move(connections));
     station_.server->resume();
     co_return false;
@@ -192,7 +192,7 @@ Task<std::optional<pid_t>> serve_until_replaced(Station& station, Promise<> stop
   while (auto successor = co_await race(await_end(station, stop), await_successor(station))) {
     if (!co_await Handover(station, *successor).run()) continue;
     successor->link->leave_open();
-    co_return successor->link->peer();
+    co_return successor->link->peer().id();
   }
   co_await station.drain();
   co_return std::nullopt;

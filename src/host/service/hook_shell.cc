@@ -25,7 +25,7 @@ std::string name_of(const splitter::ShellCommand& command, bool is_thaw) {
   return fmt::format("varve-{}-{}", is_thaw ? "thaw" : "freeze", command.name);
 }
 
-Task<> end_family(pid_t leader, bool is_thaw) {
+Task<> end_family(HeldProcess leader, bool is_thaw) {
   for (Duration pause = 5ms; !co_await in_background([=] { return kill_family(leader, is_thaw); });
        pause = std::min<Duration>(2 * pause, 500ms)) {
     co_await sleep_for(pause);
@@ -35,14 +35,17 @@ Task<> end_family(pid_t leader, bool is_thaw) {
 Task<> end_earlier_commands(const splitter::ShellCommand& command) {
   for (const bool is_thaw : {false, true}) {
     const auto find = [name = name_of(command, is_thaw)] { return find_families(name); };
-    for (const pid_t leader : co_await in_background(find)) co_await end_family(leader, is_thaw);
+    for (const HeldProcess& leader : co_await in_background(find)) co_await end_family(leader, is_thaw);
   }
 }
 
 // For a splitter that is stopping. A family that takes longer to end is left for the next one to find.
 void abandon(pid_t leader, bool is_thaw) {
   for (int tries = 0; tries < 100; ++tries) {
-    if (kill_family(leader, is_thaw)) return void(::waitpid(leader, nullptr, 0));
+    try {
+      if (kill_family(HeldProcess(leader), is_thaw)) return void(::waitpid(leader, nullptr, 0));
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): files may be free at the next try.
+    }
     std::this_thread::sleep_for(10ms);
   }
 }
@@ -70,7 +73,7 @@ Task<> run_in_shell(splitter::ShellCommand command) {
   while (!has_ended() && !command.kill.settled() &&
          ::read(heard->number(), sent.data(), sent.size() - 1) <= 0)
     co_await sleep_for(5ms);
-  if (!is_reaped) co_await end_family(leader, is_thaw);
+  if (!is_reaped) co_await end_family(HeldProcess(leader), is_thaw);
   while (!has_ended()) co_await sleep_for(5ms);
   const long code = sent[0] != 0        ? std::strtol(sent.data(), nullptr, 10)
                     : WIFEXITED(status) ? WEXITSTATUS(status)

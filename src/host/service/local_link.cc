@@ -24,13 +24,15 @@ struct Sizes {
 
 constexpr size_t kPacketBytes = 64 * kKiB;
 constexpr size_t kPacketFiles = 200;
+constexpr size_t kRefusalsAtOnce = 64;
+constexpr timeval kQueuePatience{.tv_sec = 10};
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(kPacketFiles * sizeof(int))> room{};
+  std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_SPACE(kPacketFiles * sizeof(int))> room{};
 };
 
-std::shared_ptr<Descriptor> open_socket() {
-  const int socket = ::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+std::shared_ptr<Descriptor> open_socket(int flags) {
+  const int socket = ::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
   if (socket < 0) throw_errno("cannot make a socket");
   return Descriptor::adopt(socket, "a socket");
 }
@@ -49,12 +51,19 @@ Task<> wait_for(Watched& socket, Watched::wait_type event) {
   return came.get();
 }
 
+ucred credentials_at(int socket) {
+  ucred other{};
+  socklen_t size = sizeof other;
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &other, &size) != 0) throw_errno("cannot tell who it is");
+  return other;
+}
+
 [[noreturn]] void throw_gone() { throw Error(ErrorCode::kUnavailable, "the other splitter has gone"); }
 
 }  // namespace
 
 std::shared_ptr<Descriptor> LocalLink::listen(const std::string& name) {
-  std::shared_ptr<Descriptor> socket = open_socket();
+  std::shared_ptr<Descriptor> socket = open_socket(SOCK_NONBLOCK);
   if (call_with_name(::bind, *socket, name) != 0 || ::listen(socket->number(), SOMAXCONN) != 0)
     throw_errno("cannot listen for a successor");
   return socket;
@@ -62,30 +71,47 @@ std::shared_ptr<Descriptor> LocalLink::listen(const std::string& name) {
 
 Task<std::unique_ptr<LocalLink>> LocalLink::accept(std::shared_ptr<Descriptor> listener) {
   Watched watched(EventLoop::current().context(), listener->duplicate());
-  while (true) {
-    const int socket = ::accept4(listener->number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (socket >= 0) co_return std::make_unique<LocalLink>(socket);
-    if (errno != EAGAIN) throw_errno("cannot accept a successor");
-    co_await wait_for(watched, Watched::wait_read);
+  for (size_t refused = 0;;) {
+    const int number = ::accept4(listener->number(), nullptr, nullptr, SOCK_CLOEXEC);
+    if (number < 0) {
+      if (errno != EAGAIN) throw_errno("cannot accept a successor");
+      co_await wait_for(watched, Watched::wait_read);
+      continue;
+    }
+    auto link = std::make_unique<LocalLink>(number);
+    if (const ucred caller = credentials_at(number); caller.uid == ::geteuid()) {
+      link->hold_peer(caller.pid);
+      co_return link;
+    }
+    if (++refused % kRefusalsAtOnce == 0) co_await sleep_for(1ms);  // The volumes share this thread.
   }
 }
 
 std::unique_ptr<LocalLink> LocalLink::connect(const std::string& name) {
-  const std::shared_ptr<Descriptor> socket = open_socket();
-  if (call_with_name(::connect, *socket, name) == 0) return std::make_unique<LocalLink>(socket->duplicate());
-  if (errno != ECONNREFUSED) throw_errno("cannot reach the running splitter");
-  return nullptr;
+  const std::shared_ptr<Descriptor> socket = open_socket(0);
+  // The kernel then says who sent each packet. Other users may have filled the queue, so this waits its turn.
+  constexpr int kOn = 1;
+  if (::setsockopt(socket->number(), SOL_SOCKET, SO_PASSCRED, &kOn, sizeof kOn) != 0 ||
+      ::setsockopt(socket->number(), SOL_SOCKET, SO_SNDTIMEO, &kQueuePatience, sizeof kQueuePatience) != 0)
+    throw_errno("cannot set up a socket");
+  if (call_with_name(::connect, *socket, name) != 0) {
+    if (errno != ECONNREFUSED) throw_errno("cannot reach the running splitter");
+    return nullptr;
+  }
+  // The process id here is of whoever first listened. A door is handed on, so that may have ended long ago.
+  if (const uid_t user = credentials_at(socket->number()).uid; user != ::geteuid()) {
+    throw Error(ErrorCode::kDenied, "only its own user may replace a splitter, and these run as {} and {}",
+                user, ::geteuid());
+  }
+  return std::make_unique<LocalLink>(socket->duplicate());
 }
 
-LocalLink::LocalLink(int socket) : socket_(EventLoop::current().context(), socket) {
-  ucred other{};
-  socklen_t size = sizeof other;
-  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &other, &size) != 0) throw_errno("cannot tell who it is");
-  if (other.uid != ::geteuid()) {
-    throw Error(ErrorCode::kDenied, "only its own user may replace a splitter, and these run as {} and {}",
-                other.uid, ::geteuid());
-  }
-  peer_ = other.pid;
+LocalLink::LocalLink(int socket) : socket_(EventLoop::current().context(), socket) {}
+
+// A process closes its end before its id is free. So if that is still open, the right one is held.
+void LocalLink::hold_peer(pid_t id) {
+  HeldProcess process(id);
+  if (!has_peer_gone()) peer_ = std::move(process);
 }
 
 bool LocalLink::has_peer_gone() {
@@ -131,7 +157,7 @@ Task<> LocalLink::send_packet(ByteView bytes, std::span<const std::shared_ptr<De
     header->cmsg_type = SCM_RIGHTS;
     std::memcpy(CMSG_DATA(header), numbers.data(), size);
   }
-  while (::sendmsg(socket_.native_handle(), &packet, MSG_NOSIGNAL) < 0) {
+  while (::sendmsg(socket_.native_handle(), &packet, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
     if (errno == EPIPE || errno == ECONNRESET) throw_gone();
     if (errno != EAGAIN) throw_errno("cannot write to the other splitter");
     co_await wait_for(socket_, Watched::wait_write);
@@ -145,19 +171,23 @@ Task<size_t> LocalLink::receive_packet(std::span<uint8_t> room, OpenFiles& files
       .msg_iov = &content, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
   ssize_t count = 0;
   // A reset is reported once, ahead of what the other sent before it went.
-  while ((count = ::recvmsg(socket_.native_handle(), &packet, MSG_CMSG_CLOEXEC)) < 0) {
+  while ((count = ::recvmsg(socket_.native_handle(), &packet, MSG_CMSG_CLOEXEC | MSG_DONTWAIT)) < 0) {
     if (errno == ECONNRESET) continue;
     if (errno != EAGAIN) throw_errno("cannot read from the other splitter");
     co_await wait_for(socket_, Watched::wait_read);
   }
   if (count == 0) throw_gone();
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&packet)) {
+  ucred sender{};
+  for (cmsghdr* header = CMSG_FIRSTHDR(&packet); header != nullptr; header = CMSG_NXTHDR(&packet, header)) {
+    if (header->cmsg_type == SCM_CREDENTIALS) std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+    if (header->cmsg_type != SCM_RIGHTS) continue;
     std::vector<int> numbers((header->cmsg_len - CMSG_LEN(0)) / sizeof(int));
     std::memcpy(numbers.data(), CMSG_DATA(header), numbers.size() * sizeof(int));
     for (const int number : numbers) files.push_back(Descriptor::adopt(number, "an inherited file"));
   }
   if ((packet.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0)
     throw Error(ErrorCode::kFailed, "cannot take the other splitter's files: too many are open");
+  if (peer_.id() == 0 && sender.pid != 0) hold_peer(sender.pid);
   co_return count;
 }
 

@@ -1,11 +1,9 @@
 // A connection between two processes of one user, which carries messages and open files.
 #pragma once
 
-#include <sys/types.h>
-
 #include <boost/asio/posix/stream_descriptor.hpp>
 
-#include "base/io/descriptor.h"
+#include "base/io/held_process.h"
 #include "base/runtime/task.h"
 
 namespace varve::service {
@@ -23,14 +21,16 @@ class LocalLink {
   // Names are in the kernel's abstract namespace, so they go when their socket does.
   static std::shared_ptr<Descriptor> listen(const std::string& name);
 
-  // Both throw kDenied if the other is another user's. The second returns nothing if nobody listens.
+  // Other users' connections are closed at once.
   static Task<std::unique_ptr<LocalLink>> accept(std::shared_ptr<Descriptor> listener);
+
+  // Nothing if nobody listens. Throws kDenied if another user does.
   static std::unique_ptr<LocalLink> connect(const std::string& name);
 
   explicit LocalLink(int socket);
 
-  // Zero if it is in a namespace that this process cannot see.
-  pid_t peer() const { return peer_; }
+  // The sender of the first parcel. None if that is in a namespace that this process cannot see.
+  const HeldProcess& peer() const { return peer_; }
   bool has_peer_gone();
 
   // The last call. The other then sees this side go only when the process ends.
@@ -40,11 +40,12 @@ class LocalLink {
   Task<Parcel> receive();
 
  private:
+  void hold_peer(pid_t id);
   Task<> send_packet(ByteView bytes, std::span<const std::shared_ptr<Descriptor>> files);
   Task<size_t> receive_packet(std::span<uint8_t> room, OpenFiles& files);
 
   boost::asio::posix::stream_descriptor socket_;
-  pid_t peer_ = 0;
+  HeldProcess peer_;
 };
 
 }  // namespace varve::service

@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <optional>
 #include <sstream>
 
 #include "base/util/error.h"
@@ -25,23 +26,34 @@ struct Process {
   std::filesystem::path folder;
 };
 
-// Without zombies, which nobody may ever reap.
+// Nothing for a zombie, which nobody may ever reap.
+std::optional<Process> look_up(pid_t id) {
+  Process process{.id = id, .folder = fmt::format("/proc/{}", id)};
+  std::string line;
+  std::getline(std::ifstream(process.folder / "stat"), line, '\0');
+  char state = 0;
+  pid_t group = 0;
+  std::istringstream columns(line.substr(line.rfind(')') + 1));
+  if (columns >> state >> process.parent >> group >> process.session && state != 'Z') return process;
+  return std::nullopt;
+}
+
 std::vector<Process> living_processes() {
   std::vector<Process> living;
   std::error_code gone;
   for (std::filesystem::directory_iterator entry("/proc", gone), end; entry != end; entry.increment(gone)) {
-    Process process{.id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10)),
-                    .folder = entry->path()};
-    if (process.id <= 1) continue;
-    std::string line;
-    std::getline(std::ifstream(process.folder / "stat"), line, '\0');
-    char state = 0;
-    pid_t group = 0;
-    std::istringstream columns(line.substr(line.rfind(')') + 1));
-    if (columns >> state >> process.parent >> group >> process.session && state != 'Z')
-      living.push_back(std::move(process));
+    const auto id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    if (id <= 1) continue;
+    if (std::optional<Process> process = look_up(id)) living.push_back(*std::move(process));
   }
   return living;
+}
+
+// None if its id has passed to a process outside `family` since it was listed.
+HeldProcess hold_member(pid_t id, const std::vector<pid_t>& family) {
+  const HeldProcess held(id);
+  const std::optional<Process> process = look_up(id);
+  return process && std::ranges::count(family, process->parent) > 0 ? held : HeldProcess();
 }
 
 // It shares the memory of a process with other threads, so it makes only system calls. Signals are blocked.
@@ -76,42 +88,45 @@ pid_t start_family(std::vector<std::string> words, int input) {
   return leader;
 }
 
-std::vector<pid_t> find_families(const std::string& word) {
-  std::vector<pid_t> leaders;
+std::vector<HeldProcess> find_families(const std::string& word) {
+  std::vector<HeldProcess> leaders;
   for (const Process& process : living_processes()) {
+    if (process.id != process.session) continue;
+    const HeldProcess leader(process.id);
     // To read another program's arguments waits while it is stuck on a disk, so only shells' are read.
     std::string program;
     struct stat facts{};
-    if (process.id != process.session || !(std::ifstream(process.folder / "comm") >> program) ||
+    if (!(std::ifstream(process.folder / "comm") >> program) ||
         program != "sh" || ::stat(process.folder.c_str(), &facts) != 0 || facts.st_uid != ::geteuid()) {
       continue;
     }
     std::ifstream arguments(process.folder / "cmdline");
     for (std::string argument; std::getline(arguments, argument, '\0');) {
-      if (argument == word) leaders.push_back(process.id);
+      if (argument == word) leaders.push_back(leader);
     }
   }
   return leaders;
 }
 
-bool kill_family(pid_t leader, bool spares_other_sessions) {
-  ::kill(leader, SIGSTOP);
+bool kill_family(const HeldProcess& leader, bool spares_other_sessions) {
+  leader.signal(SIGSTOP);
   std::multimap<pid_t, Process> children;
   for (Process& process : living_processes()) children.emplace(process.parent, std::move(process));
+  if (leader.has_ended()) return true;  // Any children under its id are another's.
   bool any_lives = false;
   // Parents go first, so that none goes on to its next step.
-  std::vector<pid_t> family{leader};
+  std::vector<pid_t> family{leader.id()};
   for (size_t next = 0; next < family.size(); ++next) {
     for (auto [child, end] = children.equal_range(family[next]); child != end; ++child) {
       const Process& member = child->second;
       family.push_back(member.id);
-      const bool is_in_session = member.session == leader;
+      const bool is_in_session = member.session == leader.id();
       if (!is_in_session && spares_other_sessions) continue;
       // Another user's command is waited for. Its daemon is not, since only the thaw may be able to end it.
-      any_lives |= ::kill(member.id, SIGKILL) == 0 || is_in_session;
+      any_lives |= hold_member(member.id, family).signal(SIGKILL) || is_in_session;
     }
   }
-  if (!any_lives) ::kill(leader, SIGKILL);
+  if (!any_lives) leader.signal(SIGKILL);
   return !any_lives;
 }
 

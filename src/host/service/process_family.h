@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/io/held_process.h"
+
 namespace varve::service {
 
 // Runs `words` as the leader of a new session, and as a subreaper, so that no orphan leaves its family. It
@@ -13,10 +15,10 @@ namespace varve::service {
 pid_t start_family(std::vector<std::string> words, int input);
 
 // This user's shells that lead a session, and have `word` among their arguments.
-std::vector<pid_t> find_families(const std::string& word);
+std::vector<HeldProcess> find_families(const std::string& word);
 
 // Kills the leader's descendants, and the leader once none lives. Returns whether it has come to that: a
 // process that waits inside the kernel ends only after its call has, and that call may still take effect.
-bool kill_family(pid_t leader, bool spares_other_sessions);
+bool kill_family(const HeldProcess& leader, bool spares_other_sessions);
 
 }  // namespace varve::service

@@ -1,10 +1,8 @@
 #include "host/service/taking.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -49,12 +47,10 @@ Task<> wait_for_exit(std::shared_ptr<LocalLink> link) {
     co_await sleep_for(10ms);
 }
 
-Task<> end_process(pid_t process) {
-  const auto number = static_cast<int>(::syscall(SYS_pidfd_open, process, 0));
-  if (number < 0) throw_errno("cannot end the old splitter, so restart it");
-  const std::shared_ptr<Descriptor> handle = Descriptor::adopt(number, "a process");
-  ::kill(process, SIGTERM);
-  for (pollfd end{.fd = number, .events = POLLIN}; ::poll(&end, 1, 0) <= 0;) co_await sleep_for(10ms);
+Task<> end_peer(LocalLink& link) {
+  if (!link.peer().signal(SIGTERM) && (link.peer().id() == 0 || !link.peer().has_ended()))
+    throw Error(ErrorCode::kFailed, "cannot end the old splitter, so restart it");
+  while (!link.peer().has_ended()) co_await sleep_for(10ms);
 }
 
 // Each time a process with threads outgrows its table of open files, they all wait for some tens of
@@ -128,7 +124,7 @@ class Takeover {
         if (inventory_.served.contains(name)) station_.inherited.insert(name);
       }
       options_.on_ending_other();
-      co_await end_process(link_->peer());
+      co_await end_peer(*link_);
       co_return false;
     }
     co_await serve_clients(false);
@@ -328,9 +324,9 @@ void forget_predecessor(Station& station) {
 
 // Returns false if the cluster was switched, or the other splitter has gone, without this one taking over.
 Task<bool> take_over_at_switch(Station& station, std::shared_ptr<LocalLink> link) {
-  const pid_t old = link->peer();
   // The other waits only a minute for a successor, so each attempt knocks anew.
-  std::set<std::string> volumes = co_await Takeover(station, std::move(link)).rehearse();
+  std::set<std::string> volumes = co_await Takeover(station, link).rehearse();
+  const HeldProcess old = std::exchange(link, nullptr)->peer();
   forget_predecessor(station);
   try {
     co_await in_background([old, state = station.options.state] { keep_program(old, state); });
