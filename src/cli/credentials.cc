@@ -18,6 +18,7 @@ struct Options {
   std::filesystem::path file;
   Duration valid = kCertificateLifetime;
   bool yes = false;
+  bool trusts_again = false;
 };
 
 Json describe(const Credential& credential) {
@@ -50,7 +51,7 @@ void print_file(Invocation& invocation, const std::filesystem::path& file, const
                     {"role", facts.subject.role},
                     {"id", facts.serial},
                     {"expires", format_time(facts.expires)}},
-                   fmt::format("Wrote {}, valid until {}. {}", file.string(),
+                   fmt::format("Wrote {} for the {} {}, valid until {}. {}", file.string(), facts.subject.role, facts.subject.name,
                                format_time(facts.expires).substr(0, 10), next));
 }
 
@@ -69,28 +70,29 @@ Task<> enrol_one(Invocation& invocation, const Options& options) {
 }
 
 // A node also lists its own when it starts, so a cluster whose certificates have all expired can renew them.
-Task<> list_renewed_node(Invocation& invocation, const Config& config) {
-  const RecordCertificateRequest listing{.certificate = config.credentials.certificate,
-                                         .for_etcd = config.etcd.credentials.certificate};
+Task<> list_renewed_node(Invocation& invocation, RecordCertificateRequest listing) {
   try {
-    co_await invocation.cluster().call_any(listing, kPatience);
+    co_await invocation.cluster().call_any(ListCredentialsRequest{}, kPatience);
   } catch (const Error& error) {
-    spdlog::warn("a revocation will not shut this config out of etcd until its node has started on it: {}",
+    spdlog::warn("the cluster cannot say whether this config is revoked, and a revocation will not shut it out of etcd until its node has started on it: {}",
                  error.what());
+    co_return;
   }
+  co_await invocation.cluster().call_any(listing, kPatience);
 }
 
 Task<> renew(Invocation& invocation, const Options& options) {
-  const Config old = load_config_file(options.file);
+  const Config old = load_foreign_config(options.file);
   const Config config = renew_certificates(invocation.config(), old, options.valid);
   const bool is_etcd = config.credentials.certificate.empty();
   const std::string& certificate = (is_etcd ? config.etcd.credentials : config.credentials).certificate;
   const bool is_server = !config.etcd.credentials.certificate.empty();
+  const RecordCertificateRequest listing{certificate, options.trusts_again ? "" : old.credentials.certificate,
+                                         config.etcd.credentials.certificate};
   if (!is_server) {
-    co_await invocation.cluster().call_any(RecordCertificateRequest{certificate, old.credentials.certificate},
-                                           kPatience);
+    co_await invocation.cluster().call_any(listing, kPatience);
   } else if (!is_etcd) {
-    co_await list_renewed_node(invocation, config);
+    co_await list_renewed_node(invocation, listing);
   }
   save_config(options.file, config, "Renewed by `varve credentials renew`. Keep it secret.");
   print_file(invocation, options.file, certificate,
@@ -160,6 +162,7 @@ const Registration kCredentials([](CLI::App& varve) {
     command.add_option("FILE", options.file, "A host's, person's, node's or etcd member's config")
         ->required();
     add_duration(command, "--valid", options.valid, "The new lifetime");
+    command.add_flag("--trust-again", options.trusts_again, "Renew it even though it was revoked");
     add_examples(command, {"varve --config site/cluster.toml credentials renew db7.toml"});
   }
   auto [command, options] =

@@ -63,8 +63,10 @@ bool is_ascii_line(const std::string& text, size_t number) {
 
 class FileReader {
  public:
-  FileReader(Path file, Config& config, const Overrides& overridden)
-      : file_(std::move(file)), config_(config), overridden_(overridden) {}
+  enum class Paths : uint8_t { kFollowed, kKept };
+
+  FileReader(Path file, Config& config, const Overrides& overridden, Paths paths = Paths::kFollowed)
+      : file_(std::move(file)), config_(config), overridden_(overridden), paths_(paths) {}
 
   void read() {
     const std::string text = read_text_file(file_);
@@ -96,6 +98,7 @@ class FileReader {
         at(place(key, name), [&] {
           const Setting& setting = find_setting(name);
           if (overridden_.contains(name)) return;
+          if (paths_ == Paths::kKept && setting.keep) return setting.keep(config_, text_of(value));
           setting.parse(config_, setting.is_list ? list_text_of(value) : text_of(value), file_.parent_path());
         });
       }
@@ -113,6 +116,7 @@ class FileReader {
   Path file_;
   Config& config_;
   const Overrides& overridden_;
+  Paths paths_;
 };
 
 void require(const Config& config, std::initializer_list<std::string_view> names) {
@@ -156,6 +160,12 @@ Config load_config(const Path& file, const Overrides& flags) {
 Config load_config_file(const Path& file) {
   Config config;
   FileReader(file, config, {}).read();
+  return config;
+}
+
+Config load_foreign_config(const Path& file) {
+  Config config;
+  FileReader(file, config, {}, FileReader::Paths::kKept).read();
   return config;
 }
 

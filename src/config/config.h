@@ -114,6 +114,9 @@ Config load_config(const std::filesystem::path& file, const Overrides& flags = {
 // The file alone, to be changed and saved again.
 Config load_config_file(const std::filesystem::path& file);
 
+// The same for a file that someone else has sent. Its paths stay as they are written, and none is read.
+Config load_foreign_config(const std::filesystem::path& file);
+
 // Throws kUsage unless the file and the environment give all that reading the store needs.
 StoreConfig load_recovery_kit(const std::filesystem::path& file, const Overrides& flags = {});
 

@@ -17,6 +17,11 @@ TlsCredentials issue(const KeyPair& authority, const Identity& who, std::vector<
   return {authority.certificate, issued.certificate, issued.key};
 }
 
+void require_revocable(const std::string& name) {
+  if (name == kFounder)
+    throw Error(ErrorCode::kUsage, "{} is the cluster file's name, and cannot be revoked: choose another", name);
+}
+
 }  // namespace
 
 Address with_default_port(const std::string& host, uint16_t port) {
@@ -38,11 +43,13 @@ Config create_cluster(Config layout) {
 
 Config enrol(const Config& cluster, const Identity& who, Duration lifetime) {
   require_authorities(cluster);
+  require_revocable(who.name);
   return {.nodes = cluster.nodes, .credentials = issue(cluster.authorities.cluster, who, {}, lifetime)};
 }
 
 Config enrol_node(const Config& cluster, const NodeName& name, const Address& address) {
   require_authorities(cluster);
+  require_revocable(name);
   const Identity who{Role::kNode, name};
   Config config{
       .nodes = cluster.nodes,
@@ -69,14 +76,25 @@ Config enrol_etcd_member(const Config& cluster, size_t index) {
 Config renew_certificates(const Config& cluster, Config config, Duration lifetime) {
   require_authorities(cluster);
   if (!config.authorities.cluster.key.empty() ||
-      (config.credentials.key.empty() && config.etcd.credentials.key.empty())) {
+      (config.credentials.certificate.empty() && config.etcd.credentials.certificate.empty())) {
     throw Error(ErrorCode::kUsage,
                 "only the config of a host, a person, a node or an etcd member can be renewed");
   }
   const auto renew = [&](TlsCredentials& credentials, const KeyPair& authority) {
     if (credentials.certificate.empty()) return;
+    for (const std::string& pem : {credentials.certificate, credentials.key}) {
+      if (pem.find("-----BEGIN") != std::string::npos) continue;
+      throw Error(ErrorCode::kUsage,
+                  "a renewal reads no file that a config names: put the PEM text of its certificate and its key "
+                  "into the config");
+    }
     if (!is_issued_by(authority, credentials.certificate)) {
       throw Error(ErrorCode::kUsage, "that config's certificate is not from this cluster");
+    }
+    if (!is_pair({credentials.certificate, credentials.key})) {
+      throw Error(ErrorCode::kUsage,
+                  "that config has the certificate of {}, but not its key. For a new config, use `varve enrol`",
+                  inspect_certificate(credentials.certificate).subject.name);
     }
     const KeyPair issued =
         issue_certificate(authority, inspect_certificate(credentials.certificate).subject, lifetime);
@@ -84,6 +102,14 @@ Config renew_certificates(const Config& cluster, Config config, Duration lifetim
   };
   renew(config.credentials, cluster.authorities.cluster);
   renew(config.etcd.credentials, cluster.authorities.etcd);
+  if (!config.credentials.certificate.empty() && !config.etcd.credentials.certificate.empty()) {
+    const Subject holder = inspect_certificate(config.credentials.certificate).subject;
+    const Subject for_etcd = inspect_certificate(config.etcd.credentials.certificate).subject;
+    if (holder.name != for_etcd.name || holder.role != for_etcd.role) {
+      throw Error(ErrorCode::kUsage, "that config has the certificates of two holders, {} and {}", holder.name,
+                  for_etcd.name);
+    }
+  }
   return config;
 }
 

@@ -28,7 +28,8 @@ Address with_default_port(const std::string& host, uint16_t port);
 constexpr std::string_view kClusterFileComment =
     "The cluster file. It issues all credentials, so keep it secret, and off the nodes.";
 
-// The same config with new keys and certificates. Throws kUsage unless this cluster issued the old ones.
+// The same config with new keys and certificates. Throws kUsage unless this cluster issued the old ones,
+// to one holder, and the config has their keys.
 Config renew_certificates(const Config& cluster, Config config, Duration lifetime);
 
 constexpr std::string_view kKitName = "recovery-kit.toml";

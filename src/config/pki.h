@@ -42,6 +42,9 @@ KeyPair issue_certificate(const KeyPair& authority, const Subject& subject,
 // Whether or not it has expired.
 bool is_issued_by(const KeyPair& authority, const std::string& pem);
 
+// A certificate is public, so only its key shows that someone is its holder.
+bool is_pair(const KeyPair& pair);
+
 // Throws kUsage if `pem` holds no certificate.
 CertificateFacts inspect_certificate(const std::string& pem);
 

@@ -139,12 +139,15 @@ struct SecretKey {
 // `kPath` is the chain of members that leads from a Config to the value.
 template <class Kind, auto... kPath>
 Setting setting(std::string_view name, std::string_view help) {
-  return {name, help,
-          [](Config& config, const std::string& text, const Path& base) {
-            (config.*....*kPath) = Kind::parse(text, base);
-          },
-          [](const Config& config) { return Kind::format((config.*....*kPath)); },
-          std::is_same_v<Kind, Addresses>};
+  Setting made{name, help,
+               [](Config& config, const std::string& text, const Path& base) {
+                 (config.*....*kPath) = Kind::parse(text, base);
+               },
+               [](const Config& config) { return Kind::format((config.*....*kPath)); },
+               std::is_same_v<Kind, Addresses>};
+  if constexpr (std::is_same_v<Kind, Pem> || std::is_same_v<Kind, Folder>)
+    made.keep = [](Config& config, const std::string& text) { (config.*....*kPath) = text; };
+  return made;
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ struct Setting {
   std::function<void(Config&, const std::string& text, const std::filesystem::path& base)> parse;
   std::function<std::string(const Config&)> format;
   bool is_list = false;
+  // For a setting that may name a file or a folder: stores the text as it is.
+  std::function<void(Config&, const std::string& text)> keep;
 };
 
 const std::vector<Setting>& all_settings();

@@ -175,7 +175,7 @@ def test_a_node_is_trusted_again_though_its_renewal_seems_older_than_its_revocat
     wait_until(lambda: not lab.process("node3")["pid"], "it to stop")
     (step := folder / "step").write_bytes(struct.pack("q", -600))
     behind = lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
-    renew = ("credentials", "renew", lab.process("node3")["config"])
+    renew = ("credentials", "renew", "--trust-again", lab.process("node3")["config"])
     run(VARVE, "--config", lab.root / "cluster.toml", *renew, env=behind)
     lab.start("node3")
     lab.create_group("g", copies=3)
@@ -202,7 +202,9 @@ def test_a_revoked_node_stops_and_says_why_until_it_is_renewed(lab):
     assert [node["name"] for node in status["nodes"] if node["state"] != "up"] == ["node3"]
     assert "node-down" in [entry["cause"] for entry in status["attention"]]
 
-    as_founder(lab, "credentials", "renew", lab.process("node3")["config"])
+    renew = ("credentials", "renew", lab.process("node3")["config"])
+    assert "was revoked" in as_founder(lab, *renew, expect=1).stderr
+    as_founder(lab, *renew, "--trust-again")
     lab.start("node3")
     lab.create_group("g", copies=3)
     lab.protect("g/v")

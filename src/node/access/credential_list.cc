@@ -186,6 +186,13 @@ bool CredentialList::is_shut_out(const Identity& peer) const {
   return is_revoked(peer) || (is_person && peer.expires < runtime().wall_time());
 }
 
+bool CredentialList::is_renewal_of(const Credential& certificate, std::string_view id) const {
+  const Credential* renewal = &certificate;
+  for (size_t left = known_.all().size(); renewal != nullptr && renewal->renews != id && left > 0; --left)
+    renewal = known_.find(renewal->renews);
+  return renewal != nullptr && renewal->renews == id;
+}
+
 // A renewal carries a token on, so that Prometheus does not lose its own with an administrator's old
 // certificate.
 bool CredentialList::has_live_maker(const Credential& token) const {
@@ -194,12 +201,8 @@ bool CredentialList::has_live_maker(const Credential& token) const {
   if (is_revoked(maker)) return false;
   if (maker.expires >= time) return true;
   const auto is_of_maker = [&](const Credential& certificate) {
-    if (maker.serial.empty()) return true;  // Release 0.2.0 did not record a token's maker.
-    const Credential* renewal = &certificate;
-    for (size_t left = known_.all().size(); renewal != nullptr && renewal->renews != maker.serial && left > 0;
-         --left)
-      renewal = known_.find(renewal->renews);
-    return renewal != nullptr && renewal->renews == maker.serial;
+    // Release 0.2.0 did not record a token's maker.
+    return maker.serial.empty() || is_renewal_of(certificate, maker.serial);
   };
   bool is_listed = false;
   for (const auto& [id, each] : known_.all()) {
@@ -250,8 +253,13 @@ Task<> CredentialList::require_not_revoked(std::string pem) {
   const CertificateFacts facts = inspect_certificate(pem);
   co_await known_.refresh(facts.serial);
   co_await known_.refresh(id_of_name(facts.subject.name));
-  if (is_revoked(Identity{.name = facts.subject.name, .serial = facts.serial})) {
-    throw Error(ErrorCode::kDenied, "that certificate was revoked. To trust {} again, use `varve enrol`",
+  // Otherwise an older copy of the config would undo the revocation of its renewal.
+  const bool has_revoked_renewal = std::ranges::any_of(std::views::values(known_.all()), [&](const Credential& each) {
+    return each.revoked && is_renewal_of(each, facts.serial);
+  });
+  if (has_revoked_renewal || is_revoked(Identity{.name = facts.subject.name, .serial = facts.serial})) {
+    throw Error(ErrorCode::kDenied,
+                "that certificate, or a renewal of it, was revoked. To trust {} again, add --trust-again",
                 facts.subject.name);
   }
 }
@@ -264,7 +272,7 @@ Task<> CredentialList::stay_listed(std::string pem, std::string for_etcd) {
     if (const Credential* own = known_.find(serial); own != nullptr && is_revoked(*own)) {
       throw Error(ErrorCode::kDenied,
                   "the certificate of {} has been revoked. To trust this machine again, run `varve "
-                  "credentials renew` on its config",
+                  "credentials renew --trust-again` on its config",
                   own->holder.name);
     }
   }

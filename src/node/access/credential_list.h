@@ -49,6 +49,7 @@ class CredentialList {
   Task<> hear_from_bucket();
   bool is_revoked(const Credential& listed) const;
   bool is_revoked(const Identity& holder) const;
+  bool is_renewal_of(const Credential& certificate, std::string_view id) const;
   bool has_live_maker(const Credential& token) const;
   Task<> require_not_revoked(std::string pem);
   Task<> record_certificate(RecordCertificateRequest request, bool is_own);
