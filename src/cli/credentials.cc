@@ -46,13 +46,14 @@ void print_credentials(Invocation& invocation, const std::vector<Credential>& cr
 void print_file(Invocation& invocation, const std::filesystem::path& file, const std::string& certificate,
                 std::string_view next) {
   const CertificateFacts facts = inspect_certificate(certificate);
-  invocation.print({{"config", file},
-                    {"name", facts.subject.name},
-                    {"role", facts.subject.role},
-                    {"id", facts.serial},
-                    {"expires", format_time(facts.expires)}},
-                   fmt::format("Wrote {} for the {} {}, valid until {}. {}", file.string(), facts.subject.role, facts.subject.name,
-                               format_time(facts.expires).substr(0, 10), next));
+  invocation.print(
+      {{"config", file},
+       {"name", facts.subject.name},
+       {"role", facts.subject.role},
+       {"id", facts.serial},
+       {"expires", format_time(facts.expires)}},
+      fmt::format("Wrote {} for the {} {}, valid until {}. {}", file.string(), facts.subject.role,
+                  facts.subject.name, format_time(facts.expires).substr(0, 10), next));
 }
 
 Task<> enrol_one(Invocation& invocation, const Options& options) {
@@ -74,8 +75,10 @@ Task<> list_renewed_node(Invocation& invocation, RecordCertificateRequest listin
   try {
     co_await invocation.cluster().call_any(ListCredentialsRequest{}, kPatience);
   } catch (const Error& error) {
-    spdlog::warn("the cluster cannot say whether this config is revoked, and a revocation will not shut it out of etcd until its node has started on it: {}",
-                 error.what());
+    spdlog::warn(
+        "the cluster cannot say whether this config is revoked, and a revocation will not shut it out of "
+        "etcd until its node has started on it: {}",
+        error.what());
     co_return;
   }
   co_await invocation.cluster().call_any(listing, kPatience);

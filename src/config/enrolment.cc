@@ -19,7 +19,8 @@ TlsCredentials issue(const KeyPair& authority, const Identity& who, std::vector<
 
 void require_revocable(const std::string& name) {
   if (name == kFounder)
-    throw Error(ErrorCode::kUsage, "{} is the cluster file's name, and cannot be revoked: choose another", name);
+    throw Error(ErrorCode::kUsage, "{} is the cluster file's name, and cannot be revoked: choose another",
+                name);
 }
 
 }  // namespace
@@ -84,17 +85,19 @@ Config renew_certificates(const Config& cluster, Config config, Duration lifetim
     if (credentials.certificate.empty()) return;
     for (const std::string& pem : {credentials.certificate, credentials.key}) {
       if (pem.find("-----BEGIN") != std::string::npos) continue;
-      throw Error(ErrorCode::kUsage,
-                  "a renewal reads no file that a config names: put the PEM text of its certificate and its key "
-                  "into the config");
+      throw Error(
+          ErrorCode::kUsage,
+          "a renewal reads no file that a config names: put the PEM text of its certificate and its key "
+          "into the config");
     }
     if (!is_issued_by(authority, credentials.certificate)) {
       throw Error(ErrorCode::kUsage, "that config's certificate is not from this cluster");
     }
     if (!is_pair({credentials.certificate, credentials.key})) {
-      throw Error(ErrorCode::kUsage,
-                  "that config has the certificate of {}, but not its key. For a new config, use `varve enrol`",
-                  inspect_certificate(credentials.certificate).subject.name);
+      throw Error(
+          ErrorCode::kUsage,
+          "that config has the certificate of {}, but not its key. For a new config, use `varve enrol`",
+          inspect_certificate(credentials.certificate).subject.name);
     }
     const KeyPair issued =
         issue_certificate(authority, inspect_certificate(credentials.certificate).subject, lifetime);
@@ -106,8 +109,8 @@ Config renew_certificates(const Config& cluster, Config config, Duration lifetim
     const Subject holder = inspect_certificate(config.credentials.certificate).subject;
     const Subject for_etcd = inspect_certificate(config.etcd.credentials.certificate).subject;
     if (holder.name != for_etcd.name || holder.role != for_etcd.role) {
-      throw Error(ErrorCode::kUsage, "that config has the certificates of two holders, {} and {}", holder.name,
-                  for_etcd.name);
+      throw Error(ErrorCode::kUsage, "that config has the certificates of two holders, {} and {}",
+                  holder.name, for_etcd.name);
     }
   }
   return config;

@@ -157,7 +157,8 @@ bool is_issued_by(const KeyPair& authority, const std::string& pem) {
 bool is_pair(const KeyPair& pair) {
   const PrivateKey key = read_private_key(pair.key);
   const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(key ? EVP_PKEY_CTX_new(key.get(), nullptr) : nullptr);
-  const bool fits = context && X509_check_private_key(read_certificate(pair.certificate).get(), key.get()) == 1 &&
+  const bool fits = context &&
+                    X509_check_private_key(read_certificate(pair.certificate).get(), key.get()) == 1 &&
                     EVP_PKEY_pairwise_check(context.get()) == 1;
   ERR_clear_error();
   return fits;

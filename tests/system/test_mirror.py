@@ -197,6 +197,7 @@ def test_a_move_gives_up_only_what_it_names(lab, other_store):
     host = lab.protect("g/a", size=2 * MiB)
     mirrored = write(lab, host, "mirrored")
     lab.varve(*command)
+    write(lab, host, "lost")
     lab.varve("group", "delete", "gone", "--yes")
     lab.kill("store")
     point_at_mirror(lab)
@@ -207,21 +208,9 @@ def test_a_move_gives_up_only_what_it_names(lab, other_store):
     assert "such as packs/" in lab.varve("adopt", "--yes", expect=1).stderr
     for pack, content in packs:
         pack.put(Body=content)
-    assert "gone: it was deleted" in lab.varve("adopt", "--yes", expect=1).stderr
-    lab.varve("adopt", "--yes", "--accept-loss", "gone")
-    lab.kit = lab.dir / "mirror.toml"
-    lab.assert_exact(mirrored, from_store=True)
-
-
-def test_no_move_costs_a_point_that_the_mirror_has(lab, other_store):
-    lab.create_group("g")
-    host = lab.protect("g/a", size=2 * MiB)
-    mirrored = write(lab, host, "mirrored")
-    lab.varve(*words(lab, other_store), "--once")
-    write(lab, host, "lost")
-    lab.kill("store")
-    point_at_mirror(lab)
-    assert "with a new cluster" in lab.varve("adopt", "--yes", "--accept-loss", "g", expect=1).stderr
+    accepting = ("adopt", "--yes", "--accept-loss", "g")
+    assert "gone: it was deleted" in lab.varve(*accepting, expect=1).stderr
+    lab.varve(*accepting, "--accept-loss", "gone")
     lab.kit = lab.dir / "mirror.toml"
     lab.assert_exact(mirrored, from_store=True)
 

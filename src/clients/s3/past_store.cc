@@ -16,13 +16,19 @@ Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urg
   if (const auto known = ids_.find(key); known != ids_.end()) {
     id = known->second;
   } else {
+    KeyHistory found;
     co_await store_.list_versions(key, urgency, [&](std::vector<KeyHistory> histories) -> Task<> {
-      for (const KeyHistory& history : histories) {
-        if (const ObjectVersion* version = history.at(time_); version && history.key == key) id = version->id;
+      for (KeyHistory& history : histories) {
+        if (history.key == key) found = std::move(history);
       }
       co_return;
     });
-    if (!id) co_return std::nullopt;
+    if (found.versions.empty()) {
+      if (const auto shown = co_await store_.find_unlisted(key)) found.versions = {*shown};
+    }
+    const ObjectVersion* version = found.at(time_);
+    if (version == nullptr) co_return std::nullopt;
+    id = version->id;
     if (ids_.size() >= kMostIds) ids_.clear();
     ids_[key] = *id;
   }

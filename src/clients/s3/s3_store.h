@@ -69,6 +69,7 @@ class S3Store : public ObjectStore, public VersionedStore {
 
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;
   Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) override;
+  Task<std::optional<ObjectVersion>> find_unlisted(std::string key) override;
   Task<bool> keeps_versions() override;
   Task<> hide(std::vector<std::string> keys) override;
   Task<> repeat_version(VersionName version) override;

@@ -1,5 +1,7 @@
 // S3Store's calls about versions and their locks.
 
+#include <curl/curl.h>
+
 #include <algorithm>
 
 #include "base/util/units.h"
@@ -49,6 +51,27 @@ Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories
       [&] { return take(std::exchange(whole, {})); });
 }
 
+// MinIO leaves `a/b` out of its listings while there is an object `a`.
+Task<std::optional<ObjectVersion>> S3Store::find_unlisted(std::string key) {
+  std::optional<ObjectVersion> shown;
+  bool is_empty = false;
+  S3Call call{.key = session_->prefix() + key,
+              .headers = {{"range", "bytes=0-0"}},
+              .expected_errors = {"NoSuchKey", "InvalidRange"},
+              .answer = S3Call::Answer::kObject};
+  call.accept = [&](const HttpResponse& response, const std::string& error) {
+    is_empty = error == "InvalidRange";
+    if (!error.empty()) return;
+    const time_t date = curl_getdate(response.header("last-modified").c_str(), nullptr);
+    shown = {response.header("x-amz-version-id"),
+             date > 0 && date < UINT32_MAX ? Timestamp(std::chrono::seconds(date)) : time()};
+  };
+  co_await session_->call(call);
+  call.headers.clear();
+  if (is_empty) co_await session_->call(call);
+  co_return shown;
+}
+
 // GetBucketVersioning would take one more right. Without versioning, or while it is suspended, a new object
 // has no id, or "null".
 Task<bool> S3Store::keeps_versions() {
@@ -75,19 +98,21 @@ Task<std::vector<VersionName>> S3Store::erase(std::vector<VersionName> versions)
   co_return (co_await remove_all(std::move(versions), true)).kept;
 }
 
+// SeaweedFS copies a version onto its own key only if the metadata is replaced. Varve stores none.
 Task<> S3Store::repeat_version(VersionName version) {
   const std::string key = session_->prefix() + version.key;
   const std::string source =
       fmt::format("/{}/{}?versionId={}", session_->bucket(), uri_encode(key, "/"), uri_encode(version.id));
-  co_await session_->call({.method = "PUT",
-                           .key = key,
-                           .headers = {{"x-amz-copy-source", source}},
-                           .urgency = Urgency::kData,
-                           .is_new_version = true,
-                           .accept = [](const HttpResponse& response, const std::string& /*error*/) {
-                             pugi::xml_document document;
-                             parse_xml(document, response, "CopyObjectResult");
-                           }});
+  co_await session_->call(
+      {.method = "PUT",
+       .key = key,
+       .headers = {{"x-amz-copy-source", source}, {"x-amz-metadata-directive", "REPLACE"}},
+       .urgency = Urgency::kData,
+       .is_new_version = true,
+       .accept = [](const HttpResponse& response, const std::string& /*error*/) {
+         pugi::xml_document document;
+         parse_xml(document, response, "CopyObjectResult");
+       }});
 }
 
 Task<std::optional<LockRule>> S3Store::lock_rule() {

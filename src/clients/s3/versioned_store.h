@@ -58,6 +58,10 @@ class VersionedStore {
   using TakeHistories = std::function<Task<>(std::vector<KeyHistory>)>;
   virtual Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) = 0;
 
+  // The version that a read of the key finds, for a key that listings leave out. A store whose listings are
+  // always whole need not tell.
+  virtual Task<std::optional<ObjectVersion>> find_unlisted(std::string /*key*/) { co_return std::nullopt; }
+
   virtual Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) = 0;
 
   // Whether a key's version stays when the key is hidden or written again. It may write a small object.

@@ -1,6 +1,7 @@
 #include "host/service/local_link.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -83,6 +84,8 @@ Task<std::unique_ptr<LocalLink>> LocalLink::accept(std::shared_ptr<Descriptor> l
       link->hold_peer(caller.pid);
       co_return link;
     }
+    if (refused == 0)
+      spdlog::warn("refused a connection: only its own user may replace or bypass a splitter");
     if (++refused % kRefusalsAtOnce == 0) co_await sleep_for(1ms);  // The volumes share this thread.
   }
 }

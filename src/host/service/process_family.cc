@@ -96,8 +96,8 @@ std::vector<HeldProcess> find_families(const std::string& word) {
     // To read another program's arguments waits while it is stuck on a disk, so only shells' are read.
     std::string program;
     struct stat facts{};
-    if (!(std::ifstream(process.folder / "comm") >> program) ||
-        program != "sh" || ::stat(process.folder.c_str(), &facts) != 0 || facts.st_uid != ::geteuid()) {
+    if (!(std::ifstream(process.folder / "comm") >> program) || program != "sh" ||
+        ::stat(process.folder.c_str(), &facts) != 0 || facts.st_uid != ::geteuid()) {
       continue;
     }
     std::ifstream arguments(process.folder / "cmdline");

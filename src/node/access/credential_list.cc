@@ -254,9 +254,9 @@ Task<> CredentialList::require_not_revoked(std::string pem) {
   co_await known_.refresh(facts.serial);
   co_await known_.refresh(id_of_name(facts.subject.name));
   // Otherwise an older copy of the config would undo the revocation of its renewal.
-  const bool has_revoked_renewal = std::ranges::any_of(std::views::values(known_.all()), [&](const Credential& each) {
-    return each.revoked && is_renewal_of(each, facts.serial);
-  });
+  const bool has_revoked_renewal = std::ranges::any_of(
+      std::views::values(known_.all()),
+      [&](const Credential& each) { return each.revoked && is_renewal_of(each, facts.serial); });
   if (has_revoked_renewal || is_revoked(Identity{.name = facts.subject.name, .serial = facts.serial})) {
     throw Error(ErrorCode::kDenied,
                 "that certificate, or a renewal of it, was revoked. To trust {} again, add --trust-again",

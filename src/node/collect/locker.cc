@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "node/collect/damage.h"
 #include "node/collect/hold.h"
 #include "node/collect/needs.h"
 #include "node/collect/turn.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr const char* kStatusKey = "locks/status";
 constexpr const char* kNodesPrefix = "locks/nodes/";
+constexpr const char* kBucketKey = "locks/bucket";  // The one that the status is about.
 constexpr const char* kTurnKey = "locks/turn";
 
 constexpr Duration kAskRuleEvery = 10min;
@@ -52,7 +54,7 @@ class Garbage {
   }
 
   bool contains(const OwnKey& own, std::string_view key) {
-    if (own.kind == OwnKey::Kind::kLabel) return false;
+    if (own.kind == OwnKey::Kind::kLabel || own.kind == OwnKey::Kind::kRevocations) return false;
     if (own.kind == OwnKey::Kind::kCatalogue) {
       const auto series = newest_.find(key.substr(0, key.rfind('/') + 1));
       return series == newest_.end() || Series(bucket_, series->first).is_superseded(key, series->second);
@@ -68,11 +70,36 @@ class Garbage {
   std::map<std::string, uint64_t, std::less<>> newest_;
 };
 
-Task<> save_status(Kv& kv, const LockStatus& status) {
-  co_await kv.commit({.changes = {{kStatusKey, encode(status)}}});
+Task<> save_status(Kv& kv, const LockStatus& status, std::optional<Bytes> bucket) {
+  KvTransaction transaction{.changes = {{kStatusKey, encode(status)}}};
+  if (bucket) transaction.changes.push_back({kBucketKey, std::move(bucket)});
+  co_await kv.commit(std::move(transaction));
+}
+
+// A mirror or a copy has the same objects, but its own versions of them, with their own locks.
+Task<Bytes> identify(VersionedStore& store) {
+  std::string identity = "label";
+  co_await store.list_versions(label_key(0), Urgency::kMetadata, [&](std::vector<KeyHistory> page) -> Task<> {
+    for (const KeyHistory& history : page) identity += " " + history.versions.back().id;
+    co_return;
+  });
+  co_return Bytes(std::move(identity));
+}
+
+Task<bool> is_bucket_of_status(Kv& kv, Bytes bucket) {
+  const auto noted = co_await kv.get(kBucketKey);
+  co_return noted && noted->value == bucket;
 }
 
 }  // namespace
+
+Task<> bring_lock_pass_forward(Kv& kv) {
+  while (true) {
+    auto status = co_await load<LockStatus>(kv, kStatusKey);
+    status.value.tried_at = {};
+    if (!status.exists() || co_await replace(kv, kStatusKey, status.revision, status.value)) co_return;
+  }
+}
 
 Task<std::optional<LockStatus>> load_lock_status(Kv& kv) {
   auto status = co_await load<LockStatus>(kv, kStatusKey);
@@ -144,8 +171,14 @@ Task<> Locker::pass_when_due() {
 Task<bool> Locker::is_due(LockRule rule) {
   const Duration pause = rule.period / kPassesInPeriod;
   const LockStatus status = (co_await load<LockStatus>(parts_.kv, kStatusKey)).value;
+  try {
+    if (!has_compared_bucket_)
+      has_compared_bucket_ = co_await is_bucket_of_status(parts_.kv, co_await identify(store_));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the pass asks again, and reports it.
+  }
   // A node that has just begun to lock may have written objects without a lock.
-  if (status.period == rule.period && co_await last_change_of_nodes(parts_.kv) <= status.nodes_as_of) {
+  if (has_compared_bucket_ && status.period == rule.period &&
+      co_await last_change_of_nodes(parts_.kv) <= status.nodes_as_of) {
     const Duration since = abs(store_.time() - status.tried_at);
     if (since < (status.trouble.empty() ? pause : std::min(pause / 4, kLongestRetryPause))) co_return false;
   }
@@ -157,12 +190,18 @@ Task<> Locker::pass(LockRule rule) {
   LockStatus status = (co_await load<LockStatus>(parts_.kv, kStatusKey)).value;
   if (status.period != rule.period) status = {.period = rule.period};
   status.nodes_as_of = co_await last_change_of_nodes(parts_.kv);
+  std::optional<Bytes> bucket;
+  has_compared_bucket_ = true;
   try {
+    const Bytes identity = co_await identify(store_);
+    if (!co_await is_bucket_of_status(parts_.kv, identity)) status.renewed_at.reset();
+    bucket = identity;
     // The store accepts no call from a clock that is far wrong, and this one must not be.
     co_await parts_.bucket.store.get("doctor/clock", Urgency::kMetadata);
     status.tried_at = store_.time();
     LockPass pass{rule, status.tried_at, status.renewed_at};
     co_await find_garbage(pass);
+    co_await name_roots(pass);
     const LockTally tally = co_await run_lock_pass(store_, parts_.bucket.key, std::move(pass));
     status = {rule.period, status.tried_at,   status.tried_at, tally.locked_garbage_bytes, {},
               {},          status.nodes_as_of};
@@ -174,7 +213,29 @@ Task<> Locker::pass(LockRule rule) {
     status.trouble = error.what();
     if (!status.failing_since) status.failing_since = status.tried_at;
   }
-  co_await save_status(parts_.kv, status);
+  co_await save_status(parts_.kv, status, bucket);
+}
+
+// Marking may fail, but what etcd names is needed in any case.
+Task<> Locker::name_roots(LockPass& pass) {
+  const Roots roots = co_await load_roots(parts_.kv);
+  const auto add = [&](const Series& series, uint64_t sequence) {
+    pass.needed_keys.insert({series.key_of(sequence), series.copy_key_of(sequence)});
+  };
+  add(roster_series(parts_.bucket), roots.roster);
+  pass.needed_keys.insert({label_key(0), label_key((co_await load_owner(parts_.kv)).value.era)});
+  for (const CatalogueRecord& record : co_await load_all<CatalogueRecord>(parts_.kv, catalogue_key(""))) {
+    const Catalogue& catalogue = record.catalogue;
+    if (catalogue.deleted) continue;
+    add(catalogue_series(parts_.bucket, catalogue.group.name), catalogue.sequence);
+    for (const PackId pack : record.objects.packs) pass.needed.add(pack);
+    for (const PageRef& page : catalogue.timeline.pages) pass.needed.add(page.id);
+    for (const SegmentRef& segment : catalogue.timeline.open.segments) pass.needed.add(segment.id);
+  }
+  Condemned condemned(parts_.kv);
+  co_await condemned.refresh();
+  pass.may_be_gone += ObjectSet(pass.needed) -= condemned.objects().spared(pass.needed);
+  for (const auto& [id, damage] : co_await load_damage(parts_.kv)) pass.may_be_gone.add(id);
 }
 
 // Where it cannot be proved, nothing is garbage.
@@ -194,6 +255,8 @@ Task<> Locker::find_garbage(LockPass& pass) {
     co_await secure_roots(parts_.kv, parts_.bucket, roots, helpers);
     ObjectSet needed = needs.objects();
     needed += *held;
+    pass.needed = needed;
+    pass.may_be_gone = *held;
     const auto garbage =
         std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), std::move(ledger.table));
     pass.is_garbage = std::bind_front(&Garbage::contains, garbage);

@@ -1,60 +1,38 @@
 #include "node/collect/move_to_mirror.h"
 
-#include "base/util/units.h"
+#include <spdlog/spdlog.h>
+
 #include "node/catalogue/continuity.h"
 #include "node/catalogue/mirror_note.h"
 #include "node/collect/inheritance.h"
+#include "node/collect/jobs.h"
+#include "node/collect/locker.h"
 #include "node/collect/lost_commits.h"
+#include "node/collect/mirrored_group.h"
 #include "node/collect/roots.h"
+#include "protocol/ship_messages.h"
 #include "stored/catalogue/skipping.h"
-#include "stored/timeline/objects.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGroupsAtOnce = 32;
 constexpr size_t kCheckMemory = 64 * kMiB;
-
-// The cluster goes on from its own catalogue. If that has other pages, or another list of points, the old
-// history in the mirror would be out of its reach. So would a point for which it reads a later segment.
-bool has_same_past(const Catalogue& ours, const Catalogue& mirrored) {
-  const Timeline& one = ours.timeline;
-  const Timeline& other = mirrored.timeline;
-  const Mark newest{newest_point(mirrored.state).value_or(Timestamp{})};
-  return ours.group.id == mirrored.group.id && ours.sequence >= mirrored.sequence &&
-         one.points == other.points && one.open.base.mark == other.open.base.mark &&
-         one.open.base.layers == other.open.base.layers &&
-         segments_between(one.open, kLogStart, newest).size() <= other.open.segments.size() &&
-         std::ranges::equal(one.pages, other.pages, {}, &PageRef::id, &PageRef::id);
-}
-
-Task<> add_mirrored(Bucket bucket, const Catalogue& ours, Inheritance& found) {
-  const std::string& name = ours.group.name;
-  Catalogue mirrored = (co_await find_any_catalogue(bucket, name)).value_or(Catalogue{.deleted = true});
-  if (!mirrored.deleted && !has_same_past(ours, mirrored)) {
-    throw Error(
-        ErrorCode::kFailed,
-        "the mirror of {} is too far behind for this cluster to go on from it, so nothing was changed: "
-        "let `varve mirror` catch up, or if the first bucket is lost, adopt the mirror with a new cluster",
-        name);
-  }
-  found.catalogues.push_back(mirrored);
-  if (ours.timeline.open.last() == mirrored.timeline.open.last()) co_return;
-  const auto newest = newest_point(mirrored.state);
-  found.losses[name] =
-      "the mirror lacks " + (newest ? "its points after " + format_time(*newest) : "all its points");
-}
+constexpr Duration kPatience = 30s;
 
 // By group: what the cluster or the mirror has now, and neither would have after the move.
-Task<std::map<std::string, std::string>> find_losses(Bucket bucket, std::vector<Catalogue> ours) {
-  std::erase_if(ours, [](const Catalogue& catalogue) { return catalogue.deleted; });
+Task<std::map<std::string, std::string>> find_losses(Bucket bucket,
+                                                     const std::vector<MirroredGroup>& groups) {
   Inheritance found;
-  co_await parallel_for(ours.size(), kGroupsAtOnce,
-                        [&](size_t index) { return add_mirrored(bucket, ours[index], found); });
+  for (const MirroredGroup& group : groups) {
+    found.catalogues.push_back(group.mirrored);
+    if (!group.loss.empty()) found.losses[group.ours.group.name] = group.loss;
+  }
   std::string doing;
   co_await add_lost_objects(found, bucket, kCheckMemory, doing);
   for (const std::string& name : co_await find_group_names(bucket)) {
-    if (std::ranges::any_of(ours, [&](const Catalogue& live) { return live.group.name == name; })) continue;
+    if (std::ranges::any_of(groups, [&](const MirroredGroup& live) { return live.ours.group.name == name; }))
+      continue;
     if (const auto kept = co_await find_any_catalogue(bucket, name); kept && !kept->deleted)
       found.losses[name] = "it was deleted, and only the mirror still has its points";
   }
@@ -70,6 +48,45 @@ Task<> outnumber_roster(Kv& kv, Bucket bucket, uint32_t era) {
     roster.sequence = next_sequence(std::max(roster.sequence, stored + 1), era);
     if (co_await replace(kv, std::string(kRosterKey), revision, roster))
       co_return co_await publish_skipping(bucket, series, stored, roster.sequence, encode(roster));
+  }
+}
+
+// A reader may have pinned a timeline that was never mirrored. Its moment is held in the group's own.
+Task<> renew_pinned_timelines(Kv& kv) {
+  std::map<GroupId, Timeline> timelines;
+  for (Catalogue& catalogue : (co_await load_roots(kv)).catalogues)
+    timelines[catalogue.group.id] = std::move(catalogue.timeline);
+  for (const KvEntry& entry : (co_await kv.list(std::string(kPinsPrefix))).entries) {
+    while (true) {
+      auto pin = co_await load<Pin>(kv, entry.key);
+      for (auto& [group, timeline] : pin.value.timelines) timeline = timelines[group.id];
+      if (!pin.exists() || co_await replace(kv, entry.key, pin.revision, pin.value)) break;
+    }
+  }
+}
+
+// Until a check has healed the present, each new point needs the lost commits too. It needs the leaders to
+// ship.
+Task<> heal(ClusterClient& cluster, std::vector<MirroredGroup> groups) {
+  std::erase_if(groups, [](const MirroredGroup& group) { return group.loss.empty(); });
+  if (groups.empty()) co_return;
+  co_await parallel_for(groups.size(), kGroupsAtOnce * kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const std::string& name = groups[index].ours.group.name;
+    for (const Instant end = now() + 4 * kPatience; now() < end; co_await sleep_for(1s)) {
+      try {
+        co_await cluster.call_leader(name, WaitShippedRequest{.patience = kPatience}, 2 * kPatience);
+        co_return;
+      } catch (const Error& error) {
+        spdlog::debug("{} does not ship to the mirror yet: {}", name, error.what());
+      }
+    }
+  });
+  try {
+    co_await await_job(cluster, CheckRequest{}, kPatience);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kFailed,
+                "the cluster has moved, but its new points are not whole yet ({}): run `varve check`",
+                error.what());
   }
 }
 
@@ -100,7 +117,13 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
     AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
     for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
   }
-  report.losses = co_await find_losses(bucket, catalogues);
+  ClusterClient cluster(parts.rpc, parts.directory.addresses());
+  std::vector<MirroredGroup> groups;
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    if (!catalogues[index].deleted)
+      groups.push_back(co_await MirroredGroup::examine(bucket, cluster, catalogues[index]));
+  });
+  report.losses = co_await find_losses(bucket, groups);
   if (const auto refused = unaccepted(report.losses, request.accepted_losses)) {
     throw Error(ErrorCode::kFailed,
                 "the cluster does not move to its mirror yet: {}let `varve mirror` catch up, heal the "
@@ -114,6 +137,9 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   if (request.dry_run) co_return report;
 
   co_await bucket.store.put(std::string(kMovedKey), {old_stamps}, Urgency::kMetadata);
+  co_await parallel_for(groups.size(), kGroupsAtOnce,
+                        [&](size_t index) { return groups[index].join(parts, owner.era); });
+  co_await renew_pinned_timelines(kv);
   co_await give_up_lost_commits(parts);
   co_await outnumber_roster(kv, bucket, owner.era);
   for (bool is_saved = false; !is_saved;) {
@@ -125,6 +151,8 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     co_await mend_catalogue(kv, bucket, catalogues[index].group.name);
   });
+  co_await bring_lock_pass_forward(kv);
+  co_await heal(cluster, std::move(groups));
   co_return report;
 }
 

@@ -1,14 +1,16 @@
 #include "node/lock/lock_pass.h"
 
-#include <set>
-
 #include "base/runtime/scope.h"
+#include "base/util/units.h"
 #include "node/lock/lock_schedule.h"
+#include "stored/pack/pack_file.h"
+#include "stored/timeline/timeline.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kRenewalsAtOnce = 128;
+constexpr Duration kListingDelay = 30s;
 constexpr Duration kClockError = 15min;  // Against the store's, which refuses a call from a worse one.
 
 // So many refusals, and no renewal, are a right that is missing.
@@ -23,6 +25,8 @@ class Pass {
     std::vector<KeyHistory> unlocked;
     for (auto& [own, history] : page) {
       const bool is_hint = own.kind == OwnKey::Kind::kHint;
+      if (own.kind == OwnKey::Kind::kPack || own.kind == OwnKey::Kind::kTimeline) pass_.needed.remove(own.id);
+      pass_.needed_keys.erase(history.key);
       if (history.is_hidden() && (is_hint || pass_.is_garbage(own, history.key))) {
         tally_.locked_garbage_bytes += size_of(history);
         if (is_out_of_lock(history)) unlocked.push_back(std::move(history));
@@ -39,8 +43,25 @@ class Pass {
     co_await erase(std::move(unlocked));
   }
 
+  Task<> lock_unlisted() {
+    const std::vector keys(pass_.needed_keys.begin(), pass_.needed_keys.end());
+    co_await parallel_for(keys.size(), kRenewalsAtOnce,
+                          [&](size_t i) -> Task<> { co_await lock_by_name(keys[i]); });
+    for (const uint64_t writer : pass_.needed.writers()) {
+      const std::vector<PackId> ids = pass_.needed.of_writer(writer);
+      co_await parallel_for(ids.size(), kRenewalsAtOnce, [&](size_t i) { return lock_by_id(ids[i]); });
+    }
+  }
+
   LockTally finish() const {
     if (refusal_) throw Error(refusal_->code(), "{} locks were not renewed: {}", refusals_, refusal_->what());
+    if (unlisted_ > 0) {
+      throw Error(
+          ErrorCode::kFailed,
+          "the store does not list {}, such as {}, so their locks are not certain. Delete any object that "
+          "has the name of one of their folders, with all its versions, and run `varve check`",
+          format_count(unlisted_, "needed object"), an_unlisted_);
+    }
     return tally_;
   }
 
@@ -80,6 +101,29 @@ class Pass {
     }
   }
 
+  Task<> lock_by_id(PackId id) {
+    if (co_await lock_by_name(pack_key(id)) || co_await lock_by_name(timeline_key(id))) co_return;
+    for (uint32_t version = 1; version <= kMaxPackVersion; ++version) {
+      if (co_await lock_by_name(pack_key(id, version))) co_return;
+    }
+    if (!pass_.may_be_gone.contains(id)) note_unlisted(fmt::format("{}", id));
+  }
+
+  // A name leads only to the newest version, which may be a thief's. So this is no success, unless the
+  // listing is merely late. Returns whether the key shows anything.
+  Task<bool> lock_by_name(std::string key) {
+    const std::optional<ObjectVersion> shown = co_await store_.find_unlisted(key);
+    if (!shown) co_return false;
+    if (is_due(*shown)) co_await renew({key, shown->id}, until(*shown, pass_.began));
+    if (shown->written + kListingDelay < pass_.began) note_unlisted(std::move(key));
+    co_return true;
+  }
+
+  void note_unlisted(std::string name) {
+    ++unlisted_;
+    an_unlisted_ = std::move(name);
+  }
+
   // The markers go last, so that no version comes back.
   Task<> erase(std::vector<KeyHistory> histories) {
     for (const bool markers : {false, true}) {
@@ -102,6 +146,8 @@ class Pass {
   VersionedStore& store_;
   LockPass pass_;
   LockTally tally_;
+  size_t unlisted_ = 0;
+  std::string an_unlisted_;
   size_t refusals_ = 0;
   std::optional<Error> refusal_;
   Semaphore renewals_{kRenewalsAtOnce};
@@ -112,6 +158,7 @@ class Pass {
 Task<LockTally> run_lock_pass(VersionedStore& store, Key key, LockPass pass) {
   Pass running(store, std::move(pass));
   co_await list_own_versions(store, key, std::bind_front(&Pass::take, &running));
+  co_await running.lock_unlisted();
   co_return running.finish();
 }
 

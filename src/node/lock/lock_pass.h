@@ -4,7 +4,10 @@
 // It may die at any step, and several may run at once.
 #pragma once
 
+#include <set>
+
 #include "node/lock/own_keys.h"
+#include "stored/catalogue/object_set.h"
 
 namespace varve {
 
@@ -17,6 +20,11 @@ struct LockPass {
 
   // Asked of hidden keys. Anyone with the store's keys can hide one, so that proves nothing.
   std::function<bool(const OwnKey& own, std::string_view key)> is_garbage;
+
+  // What must be locked, whether listings show it or not.
+  ObjectSet needed;
+  ObjectSet may_be_gone;  // Those of them that are known to be lost, or that a collection may free.
+  std::set<std::string> needed_keys;  // Labels and catalogues. The cluster stores again any that is absent.
 };
 
 struct LockTally {
@@ -25,7 +33,8 @@ struct LockTally {
   uint64_t locked_garbage_bytes = 0;  // Still billed.
 };
 
-// If the store refuses to renew a lock it goes on with the others, and then throws.
+// If the store refuses to renew a lock, or does not list all that is needed, it locks what it can and then
+// throws.
 Task<LockTally> run_lock_pass(VersionedStore& store, Key key, LockPass pass);
 
 }  // namespace varve

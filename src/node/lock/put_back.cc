@@ -16,6 +16,9 @@ Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timest
   for (const auto& [own, history] : page) {
     if (history.key == spared) continue;
     const ObjectVersion* wanted = history.at(time);
+    if (wanted == nullptr && own.kind == OwnKey::Kind::kRevocations) {  // None is ever taken back.
+      for (const ObjectVersion& version : history.versions) wanted = version.is_marker ? wanted : &version;
+    }
     if (wanted == nullptr) {
       // A pack that was hollowed later may lack what was needed then.
       if (history.is_hidden()) continue;

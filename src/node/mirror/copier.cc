@@ -194,6 +194,7 @@ Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
   std::optional<uint32_t> version;
   if (pack == kLostPack) co_return version;
   ObjectStore& target = route_.to.store;
+  if (refills_) co_await refill(pack);
   try {
     if (co_await target.get_tail(pack_key(pack), 1, Urgency::kMetadata) ||
         co_await target.get(hollow_note_key(pack), Urgency::kMetadata))
@@ -209,6 +210,26 @@ Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
   }
   if (version != 0) partial_.insert(pack);
   co_return version;
+}
+
+// Each version has all that the higher ones have.
+Task<> Copier::refill(PackId pack) {
+  if (!co_await route_.to.store.get(hollow_note_key(pack), Urgency::kMetadata)) co_return;
+  route_.refilled.add(pack);
+  co_await route_.deleting.acquire();
+  try {
+    const uint32_t version = (co_await fetch_tail(route_.from, pack, Urgency::kMetadata, kShortTail)).version;
+    std::vector<std::string> higher;
+    for (uint32_t each = version + 1; each <= kMaxPackVersion; ++each) {
+      if (co_await route_.to.store.get_tail(pack_key(pack, each), 1, Urgency::kMetadata))
+        higher.push_back(pack_key(pack, each));
+    }
+    if (higher.empty() && co_await route_.to.store.get_tail(pack_key(pack, version), 1, Urgency::kMetadata))
+      co_return;
+    co_await copy_pack(route_, pack, version);
+    if (!higher.empty()) co_await route_.to.store.remove(std::move(higher));
+  } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): read_back() tells whether that matters.
+  }
 }
 
 Task<std::optional<uint32_t>> Copier::provide_object(ObjectId id) {

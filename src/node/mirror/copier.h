@@ -16,6 +16,7 @@ struct Route {
   Bucket to;
   uint64_t copied_bytes = 0;
   ObjectSet wanted;       // All that they have asked for, since its owner last emptied it.
+  ObjectSet refilled;     // Those of them whose fuller versions may have come to be needed again.
   Semaphore deleting{1};  // Whoever holds it may delete what is not `wanted`.
   Semaphore downloads{32};
   std::set<PackId> busy;
@@ -39,7 +40,9 @@ Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after
 // It remembers what it has found, so each serves one attempt.
 class Copier : ReadingStore {
  public:
-  explicit Copier(Route& route) : route_(route) {}
+  // With `refills`, a pack that the target has hollowed is replaced by the source's, if that is another
+  // version.
+  explicit Copier(Route& route, bool refills = false) : route_(route), refills_(refills) {}
 
   // The timeline's own objects. The target must have all that `after`, an earlier state of it, needs. Throws
   // kDamaged if it cannot be walked, or unless `despite_losses` if neither bucket has one of them.
@@ -65,10 +68,12 @@ class Copier : ReadingStore {
   Task<std::optional<uint32_t>> provide(PackId id, bool is_pack);
   Task<std::optional<uint32_t>> provide_pack(PackId pack);
   Task<std::optional<uint32_t>> provide_object(ObjectId id);
+  Task<> refill(PackId pack);
   Task<> provide_value(ObjectId id);
   Task<> store(ObjectId id, Bytes content);
 
   Route& route_;
+  bool refills_;
   Marks marks_{16 * kMiB, 0};
   Semaphore marking_{1};
   std::map<PackId, std::optional<uint32_t>> versions_;  // In the target.

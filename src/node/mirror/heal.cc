@@ -63,13 +63,19 @@ Task<> unless_damaged(Task<> work) {
   }
 }
 
+// A cluster may have moved onto it, or adopted it.
+Task<bool> is_still_a_mirror(Bucket bucket) {
+  const auto note = co_await read_mirror_note(bucket);
+  if (!note || co_await bucket.store.get(std::string(kMovedKey), Urgency::kMetadata)) co_return false;
+  co_return note->owners.empty() ||
+      !co_await bucket.store.get(label_key(note->owners.rbegin()->first + 1), Urgency::kMetadata);
+}
+
 // A mirror is never ahead of a sound bucket. Only a cluster may store its catalogue again, so this puts back
 // what that will need, and returns the groups that wait for it.
 Task<std::vector<Damage>> put_back_later_history(Route& route, std::string only_group) {
   std::vector<Damage> behind;
-  if (!co_await read_mirror_note(route.from) ||
-      co_await route.from.store.get(std::string(kMovedKey), Urgency::kMetadata))
-    co_return behind;
+  if (!co_await is_still_a_mirror(route.from)) co_return behind;
   const std::vector<std::string> names = co_await find_group_names(route.from);
   co_await parallel_for(names.size(), kGroupsAtOnce, [&](size_t i) -> Task<> {
     const std::string& name = names[i];

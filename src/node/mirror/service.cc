@@ -70,6 +70,20 @@ Task<> require_no_point_spoiled(Bucket bucket, const Catalogue& held, const Cata
   }
 }
 
+// An adoption of the past brings points back, and so may a list of points that was made again.
+Task<bool> regains_points(Route& route, Timeline held, Timeline next) {
+  if (next.all_since < held.all_since) co_return true;
+  if (next.points == held.points) co_return false;
+  try {
+    const Retention had = co_await load_retention(route.to, held);
+    const Retention has = co_await load_retention(route.from, next);
+    co_return !std::ranges::all_of(has.points, [&](Timestamp point) { return had.keeps(point); });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  co_return true;
+}
+
 Duration audit_period(const MirrorNote& note) {
   return std::min<Duration>(note.delete_after / kAuditsInDelay, kLongestAuditPeriod);
 }
@@ -204,6 +218,11 @@ Task<Catalogue> Service::look(const std::string& name, Group& group) {
     if (error.code() != ErrorCode::kNotFound) throw;
   }
   if (!newest) newest = co_await find_any_catalogue(route_.from, name);
+  if (!newest && group.held) {
+    if (group.held->deleted) co_return *group.held;
+    if (!options_.accepted_losses.contains(name)) throw_other_history(name, "that has no such group");
+    co_return Catalogue{.sequence = group.held->sequence + 1, .group = group.held->group, .deleted = true};
+  }
   if (!newest || newest->later_is_damaged) {
     throw Error(ErrorCode::kDamaged,
                 "the first bucket lacks this group's newest catalogue, so the mirror keeps its own: run "
@@ -218,6 +237,8 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   const Catalogue held = group.held.value_or(Catalogue{.deleted = true});
   const bool accepts_loss = options_.accepted_losses.contains(name);
   if (held.deleted && next.deleted) co_return true;
+  if (!next.deleted && claim_.note().deleted_since.contains(next.group.id))
+    co_await claim_.change([&](MirrorNote& note) { note.deleted_since.erase(next.group.id); });
   if (next.sequence == held.sequence && next.timeline.end == held.timeline.end) co_return true;
   if (next.sequence <= held.sequence) {
     throw Error(
@@ -236,8 +257,13 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   // A history that has gone back may need what was hollowed out of the mirror's packs. That is no damage of
   // the first bucket, so it cannot be accepted.
   const bool accepts_damage = accepts_loss && is_last_try && !replaces_history;
-  if (accepts_damage) after.reset();
-  Copier copier(route_);
+  // What was proved of `held` stands only for a catalogue that etcd has made from it, and that has no more
+  // past.
+  const bool proves_anew = group.held && !replaces_history &&
+                           (next.sequence / kEraLength != held.sequence / kEraLength ||
+                            (after && co_await regains_points(route_, held.timeline, next.timeline)));
+  if (accepts_damage || proves_anew) after.reset();
+  Copier copier(route_, proves_anew);
   co_await copier.copy_timeline(next.timeline, after, accepts_damage);
   co_await copier.copy_packs();
   if (is_first_try && !copier.newly_partial().empty()) co_return false;
@@ -322,7 +348,7 @@ bool Service::is_audit_due() const {
 // so all that a later one needs is asked for by this walk or by a later step.
 Task<> Service::audit() {
   const auto hollowed = co_await list_hollowed(route_.from);
-  route_.wanted = {};
+  route_.wanted = route_.refilled = {};
   std::vector<Timeline> timelines;
   std::vector<Timeline> damaged;
   co_await for_each_group([&](const std::string& name, Group& group) -> Task<> {
@@ -340,10 +366,11 @@ Task<> Service::audit() {
   co_await copier.copy_timelines(timelines);
   for (const Timeline& timeline : damaged) co_await copier.copy_timeline(timeline, {}, true);
   co_await copier.copy_packs();
-  for (const Timeline& timeline : timelines)
-    co_await read_back(route_.to, timeline, {}, copier.newly_partial());
+  unproven_.insert(copier.newly_partial().begin(), copier.newly_partial().end());
+  for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
+  unproven_.clear();
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
-  const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after);
+  const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
   deleted_objects_ += deleted;
   co_await claim_.prune_notes();
   const auto alone = co_await enrolling_.acquire();

@@ -83,6 +83,7 @@ class Service {
   std::map<std::string, bool> roster_changes_;
   std::optional<Error> trouble_;
   std::optional<Error> audit_trouble_;
+  std::set<PackId> unproven_;  // Partial packs that an audit has copied, until one has read the points back.
   uint64_t deleted_objects_ = 0;
   Semaphore stepping_{32};
   Semaphore enrolling_{1};

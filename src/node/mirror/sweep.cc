@@ -51,6 +51,17 @@ ObjectSet packs_from(const Holdings& holdings, uint32_t version) {
   return packs;
 }
 
+// Of the packs that are hollowed.
+std::map<PackId, uint32_t> highest_versions(const Holdings& holdings) {
+  std::map<PackId, uint32_t> versions;
+  for (uint32_t version = 1; version <= kMaxPackVersion; ++version) {
+    for (const uint64_t writer : holdings.at(version).writers()) {
+      for (const PackId pack : holdings.at(version).of_writer(writer)) versions[pack] = version;
+    }
+  }
+  return versions;
+}
+
 // The mirror as it would be with those versions in place of its own.
 class AfterHollowing : public ReadingStore {
  public:
@@ -85,15 +96,34 @@ Task<bool> has_sound_version_above(Bucket bucket, PackId pack, uint32_t version,
   co_return false;
 }
 
-Task<uint64_t> remove(Route& route, Claim& claim, ObjectSet ids, uint32_t kind, const Holdings& holdings) {
+// Whether every point can be read from the highest versions of those packs. Points may have come back since
+// these were copied.
+Task<bool> can_do_without(Bucket bucket, const ObjectSet& packs, const Holdings& holdings,
+                          const std::vector<Timeline>& timelines) {
+  std::map<PackId, uint32_t> highest = highest_versions(holdings);
+  std::erase_if(highest, [&](const auto& pack) { return !packs.contains(pack.first); });
+  Route within{bucket, bucket};
+  try {
+    co_await read_through(within, std::move(highest), timelines);
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    spdlog::info("the mirror still needs some fuller packs: {}", error.what());
+  }
+  co_return false;
+}
+
+Task<uint64_t> remove(Route& route, Claim& claim, ObjectSet ids, uint32_t kind, const Holdings& holdings,
+                      const std::vector<Timeline>& timelines) {
   ObjectSet replaced;
   co_await for_each_object(ObjectSet(ids) &= route.wanted, kPacksAtOnce, [&](PackId pack) -> Task<> {
     if (co_await has_sound_version_above(route.to, pack, kind, holdings)) replaced.add(pack);
   });
+  if (!co_await can_do_without(route.to, replaced, holdings, timelines)) replaced = {};
   const auto alone = co_await route.deleting.acquire();
   co_await claim.confirm();
   ids -= route.wanted;
-  ids += replaced;
+  ids += replaced -= route.refilled;
   std::vector<std::string> keys;
   for (const uint64_t writer : ids.writers()) {
     for (const PackId id : ids.of_writer(writer)) keys.push_back(key_of(id, kind));
@@ -112,14 +142,7 @@ std::pair<Timestamp, Timestamp> earliest_and_latest_now(const ObjectStore& store
 }
 
 Task<std::map<PackId, uint32_t>> list_hollowed(Bucket bucket) {
-  const Holdings holdings = co_await list_holdings(bucket);
-  std::map<PackId, uint32_t> versions;
-  for (uint32_t version = 1; version <= kMaxPackVersion; ++version) {
-    for (const uint64_t writer : holdings.at(version).writers()) {
-      for (const PackId pack : holdings.at(version).of_writer(writer)) versions[pack] = version;
-    }
-  }
-  co_return versions;
+  co_return highest_versions(co_await list_holdings(bucket));
 }
 
 Task<> read_through(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines) {
@@ -150,7 +173,7 @@ Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::
   }
 }
 
-Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay) {
+Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Timeline> timelines) {
   const Holdings holdings = co_await list_holdings(route.to);
   Holdings unneeded = holdings;
   for (uint32_t kind = 0; kind < kKinds; ++kind)
@@ -173,7 +196,7 @@ Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay) {
         continue;
       }
       for (ObjectSet& some : ids.split(kKeysInDelete))
-        deleted += co_await remove(route, claim, std::move(some), kind, holdings);
+        deleted += co_await remove(route, claim, std::move(some), kind, holdings, timelines);
     }
     if (left > 0) waiting.push_back(std::move(batch));
   }

@@ -22,6 +22,6 @@ Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::
 
 // Notes what is not wanted, and the lower versions of packs. Deletes what every sweep has found so for
 // `delay`, and returns how many objects that was. The route must want all that the mirror's catalogues need.
-Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay);
+Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Timeline> timelines);
 
 }  // namespace varve::mirror

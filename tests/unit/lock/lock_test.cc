@@ -116,6 +116,45 @@ TEST_F(LockTest, WhatWasWrittenWithoutALockGetsOneInTheNextPass) {
   });
 }
 
+TEST_F(LockTest, WhatListingsLeaveOutIsLockedByNameAndFailsThePass) {
+  run([&]() -> Task<> {
+    LockPass pass{.rule = {kPeriod}, .is_garbage = [](const OwnKey&, std::string_view) { return false; }};
+    pass.needed.add(parse_pack_key(pack(0)).value());
+    pass.needed.add(parse_pack_key(pack(1)).value());
+    pass.needed_keys = {"owners/0"};
+    const std::vector<std::string> keys = {pack(0), pack(1, 2), "owners/0"};
+    for (const std::string& key : keys) bucket_.put(key, "ours");
+    for (const char* folder : {"packs", "owners"}) bucket_.put(folder, "");
+    pass.began = bucket_.time();
+    co_await run_lock_pass(bucket_, key_, pass);  // Listings may be that late.
+    co_await sleep_for(kPeriod / 2);
+    pass.last_began = std::exchange(pass.began, bucket_.time());
+    EXPECT_EQ(co_await failure_of(run_lock_pass(bucket_, key_, pass)), ErrorCode::kFailed);
+    PastStore past(bucket_, bucket_.time());
+    for (const std::string& key : keys) {
+      EXPECT_GT(bucket_.keys.at(key).front().locked_until, bucket_.time() + kPeriod / 2) << key;
+      EXPECT_EQ((co_await past.get(key, Urgency::kData)).value_or(Bytes()).text(), "ours");
+    }
+    co_await bucket_.hide(keys);
+    EXPECT_EQ(co_await failure_of(run_lock_pass(bucket_, key_, pass)), ErrorCode::kFailed);
+    pass.may_be_gone = pass.needed;
+    co_await run_lock_pass(bucket_, key_, pass);
+  });
+}
+
+TEST_F(LockTest, RevocationsStayLockedAndAreNeverTakenBack) {
+  run([&]() -> Task<> {
+    const Timestamp before = bucket_.time();
+    co_await sleep_for(1min);
+    const std::vector<std::string> keys = {"revocations/A/1", "revocations/A/2"};
+    for (const std::string& key : keys) bucket_.put(key, "ours");
+    co_await pass_for(2 * kPeriod);
+    co_await rob();
+    co_await put_back(bucket_, key_, before, "");
+    for (const std::string& key : keys) EXPECT_EQ(bucket_.shown(key), "ours");
+  });
+}
+
 TEST_F(LockTest, OthersObjectsAreLeftAlone) {
   run([&]() -> Task<> {
     const std::vector<std::string> keys = {"packs/0-notes.txt", "photos/1",

@@ -29,6 +29,7 @@ class LockedBucket : public VersionedStore {
   Task<> list_versions(std::string prefix, Urgency /*urgency*/, TakeHistories take) override {
     std::vector<KeyHistory> page;
     for (auto key = keys.lower_bound(prefix); key != keys.end() && key->first.starts_with(prefix); ++key) {
+      if (keys.contains(key->first.substr(0, key->first.find('/')))) continue;  // As MinIO does.
       KeyHistory& history = page.emplace_back(KeyHistory{key->first});
       for (const Stored& stored : key->second) history.versions.push_back(stored.version);
     }
@@ -37,6 +38,11 @@ class LockedBucket : public VersionedStore {
 
   Task<std::optional<Bytes>> read(VersionName name, ObjectPart /*part*/, Urgency /*urgency*/) override {
     co_return find(name)->content;
+  }
+
+  Task<std::optional<ObjectVersion>> find_unlisted(std::string key) override {
+    if (!keys.contains(key) || keys.at(key).front().version.is_marker) co_return std::nullopt;
+    co_return keys.at(key).front().version;
   }
 
   Task<bool> keeps_versions() override { co_return true; }

@@ -461,8 +461,7 @@ TEST(Mirror, ARunningClusterMovesOntoItOnlyOnceItHasCaughtUp) {
     EXPECT_EQ(co_await mirror_once(early, second), "");
     co_await point_at(site, second);
     co_await site.write("g", 0, noise(64 * kKiB, 99));
-    EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience)),
-              ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{}, kPatience)), ErrorCode::kFailed);
     EXPECT_TRUE(co_await failure_of(site.collect()));
     co_await expect_whole(second, {story.first});
     EXPECT_EQ(co_await mirror_once(store, second), "");
@@ -484,21 +483,179 @@ TEST(Mirror, ARunningClusterMovesOntoItOnlyOnceItHasCaughtUp) {
   });
 }
 
-TEST(Mirror, NoConsentLetsAMoveCostAPointThatWasMirrored) {
+TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g");
     const KnownPoint mirrored = co_await site.fill("g", 1);
     sim::SimStore second(world);
     EXPECT_EQ(co_await mirror_once(store, second), "");
     const KnownPoint later = co_await site.fill("g", 2);
+    co_await site.fill("g", 3);
     co_await point_at(site, second);
     EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{}, kPatience)), ErrorCode::kFailed);
     const AdoptRequest accepting{.accepted_losses = {"g"}};
-    EXPECT_EQ(co_await failure_of(await_job(site.admin, accepting, kPatience)), ErrorCode::kFailed);
-    co_await expect_whole(second, {mirrored});
+    EXPECT_EQ((co_await await_job(site.admin, accepting, kPatience)).losses.size(), 1);
+    co_await site.collect();
+    const auto from = store.attach();
+    const auto to = second.attach();
+    std::string doing;
+    co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", false, 8 * kMiB, doing);
+    co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 4)});
+  });
+}
+
+// Returns whether it is served, from the store alone. It must then be exact.
+Task<bool> is_served(sim::SimStore& store, KnownPoint point) {
+  const auto direct = store.attach();
+  Archive archive({*direct, kKey}, 8 * kMiB);
+  Source source(archive, point.group);
+  try {
+    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, point.time)});
+    EXPECT_TRUE((co_await moment->read(moment->volumes().begin()->first, 0, kVolumeSize)).text() ==
+                point.image);
+  } catch (const Error&) {
+    co_return false;
+  }
+  co_return true;
+}
+
+// The lost commits hold checkpoints, merges and thinning, which list the mirror's points in other objects.
+TEST(Mirror, AMoveKeepsEveryMirroredPointHoweverFarBehindThatIs) {
+  for (const bool thins : {false, true}) {
+    for (const uint64_t lost : {1, 2, 5, 12, 40}) {
+      SCOPED_TRACE(fmt::format("{} lost, thinned: {}", lost, thins));
+      simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+        std::vector<KnownPoint> kept;
+        if (thins) kept.push_back(co_await make_sparse_packs(site));
+        if (!thins) co_await site.create("g");
+        const auto commit = [&]() -> Task<KnownPoint> {
+          co_await site.write("g", runtime().random() % 16 * 4 * kKiB, noise(4 * kKiB, runtime().random()));
+          co_return co_await site.ship("g");
+        };
+        for (uint64_t round = 0; round <= lost % 7; ++round) {
+          co_await commit();
+          kept.push_back(co_await pin(site, fmt::format("kept{}", round)));
+        }
+        sim::SimStore second(world);
+        EXPECT_EQ(co_await mirror_once(store, second), "");
+        std::vector<KnownPoint> unmirrored;
+        while (unmirrored.size() < lost) unmirrored.push_back(co_await commit());
+        if (thins) co_await site.collect();
+        co_await site.admin.call_any(CatalogueRequest{"g", PinId{7}}, kPatience);
+        co_await point_at(site, second);
+        co_await site.write("g", 0, noise(4 * kKiB, 99));
+        co_await await_job(site.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience);
+        co_await site.fill("g", 100);  // As a splitter would on the check's order.
+        co_await site.check();
+        kept.push_back(co_await pin(site, "moved"));
+        for (int round = 0; round < 2; ++round) {
+          for (const KnownPoint& point : kept) EXPECT_TRUE(co_await is_served(second, point));
+          for (const KnownPoint& point : unmirrored) co_await is_served(second, point);
+          for (int more = 0; more < 6; ++more) co_await commit();
+          kept.push_back(co_await pin(site, fmt::format("later{}", round)));
+          co_await site.collect();
+        }
+      });
+    }
+  }
+}
+
+TEST(Mirror, AMoveShipsAgainACommitThatNeverReachedTheFirstBucket) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint mirrored = co_await site.fill("g", 1);
+    site.hook = [](Request request) -> Task<> {
+      if (!request.is_done && request.what.starts_with("put catalogues/")) co_await sleep_for(1h);
+    };
+    co_await site.write("g", 0, noise(64 * kKiB, 2));
+    co_await failure_of(with_timeout(10s, "", site.ship("g")));
+    sim::SimStore second(world);
     EXPECT_EQ(co_await mirror_once(store, second), "");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    site.hook = {};
+    co_await point_at(site, second);
     EXPECT_THAT((co_await await_job(site.admin, AdoptRequest{}, kPatience)).losses, IsEmpty());
-    co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 3)});
+    co_await expect_whole(second, {mirrored, co_await site.ship("g")});
+  });
+}
+
+Task<> shorten_retention(Site& site) {
+  const GroupInfo group = (co_await load<GroupInfo>(*site.kv.attach("admin"), group_key("g"))).value;
+  GroupPolicy brief = group.policy;
+  brief.keep_all = 1s;
+  brief.keep.clear();
+  co_await site.admin.call_any(SetPolicyRequest{group, brief}, kPatience);
+  co_await sleep_for(5s);
+}
+
+TEST(Mirror, ProvesThePointsThatAnAdoptionOfThePastBringsBack) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint early = co_await site.fill("g", 1);
+    co_await site.write("g", kVolumeSize / 8, noise(kVolumeSize / 8 * 7, 2));
+    co_await site.ship("g");
+    sim::SimStore past(world);
+    past.objects() = store.objects();
+    co_await shorten_retention(site);
+    co_await site.ship("g");
+    co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), bytes_under(past, "packs/"));
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+
+    Site adopter(world, past);
+    co_await sleep_for(3s);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    EXPECT_EQ(co_await mirror_for_long(past, second), "");
+    co_await expect_whole(second, {early});
+  });
+}
+
+TEST(Mirror, KeepsAGroupThatCameBackForTheWholeDelayAndCanGiveUpOneThatDidNot) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint point = co_await site.fill("g", 1);
+    sim::SimStore past(world);
+    past.objects() = store.objects();
+    co_await site.create("late");
+    co_await site.fill("late", 2);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    co_await delete_group(site);
+    co_await site.collect();
+    EXPECT_EQ(co_await mirror_for_long(store, second), "");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+
+    Site adopter(world, past);
+    co_await sleep_for(3s);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    EXPECT_THAT(co_await mirror_once(past, second), HasSubstr("--accept-loss late"));
+    EXPECT_EQ(co_await mirror_once(past, second, {.accepted_losses = {"late"}}), "");
+    co_await delete_group(adopter);
+    co_await adopter.collect();
+    EXPECT_EQ(co_await mirror_once(past, second), "");
+    co_await expect_whole(second, {point});
+  });
+}
+
+TEST(Mirror, OneThatWasAdoptedMayBeAheadOfTheBucketThatItHeals) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await make_sparse_packs(site);
+    sim::SimStore second(world);
+    sim::SimStore third(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    Site adopter(world, second);
+    co_await sleep_for(3s);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    EXPECT_EQ(co_await mirror_once(second, third), "");
+    co_await adopter.create("h");
+    co_await adopter.fill("h", 1);
+    const auto from = second.attach();
+    const auto to = third.attach();
+    std::string doing;
+    const auto healed = co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", false, 8 * kMiB, doing);
+    EXPECT_THAT(healed.report.damage, IsEmpty());
   });
 }
 
