@@ -21,6 +21,8 @@ If marking fails, what etcd names still counts as needed: each group's catalogue
 
 Deleting the stray object: it may be locked, and may be someone else's.
 
+Our first version also looked up all that a hold names. That is every id that some writers could have used, so one lost pack stalled the pass. An existing system test caught it.
+
 ## Test and cost
 
 `LockTest.WhatListingsLeaveOutIsLockedByNameAndFailsThePass`.

@@ -255,8 +255,7 @@ Task<> Locker::find_garbage(LockPass& pass) {
     co_await secure_roots(parts_.kv, parts_.bucket, roots, helpers);
     ObjectSet needed = needs.objects();
     needed += *held;
-    pass.needed = needed;
-    pass.may_be_gone = *held;
+    pass.needed = needs.objects();  // A hold also names ids that were never used.
     const auto garbage =
         std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), std::move(ledger.table));
     pass.is_garbage = std::bind_front(&Garbage::contains, garbage);
