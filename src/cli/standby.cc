@@ -7,6 +7,7 @@
 #include "cli/reading.h"
 #include "cli/scratch.h"
 #include "cli/standby_report.h"
+#include "history/standby/links.h"
 #include "history/standby/local_folder.h"
 
 namespace varve::cli {
@@ -17,6 +18,7 @@ using standby::LocalFolder;
 using State = standby::GroupStatus::State;
 
 constexpr Duration kMetricsEvery = 5s;
+constexpr Duration kStepPatience = 30s;
 constexpr Duration kLeastPause = 100ms;
 
 struct Options {
@@ -32,12 +34,13 @@ struct Options {
   ReadingOptions reading{.cache = 2 * kGiB};
 };
 
-// Throws with the code of the first. With --all, a group that is released or deleted is no failure.
-void require_no_trouble(const StandbyGroups& groups, const Options& options) {
+// Throws with the code of the first. With --all, a group that is released or deleted, or has never had a
+// volume, is no failure.
+void require_no_trouble(const StandbyGroups& groups, const std::vector<std::string>& named) {
   std::vector<std::string> lines;
   std::optional<ErrorCode> code;
   for (const auto& [group, status] : groups) {
-    const bool is_named = std::ranges::count(options.service.groups, group) > 0;
+    const bool is_named = std::ranges::count(named, group) > 0;
     if (!status.trouble || (status.state != State::kFailing && !is_named)) continue;
     code = code.value_or(status.trouble->code());
     lines.push_back(fmt::format("{}: {}", group, status.trouble->what()));
@@ -61,11 +64,13 @@ Task<> run_locally(Invocation& invocation, const Options& options) {
     auto& [group, status] = *next++;
     LocalFolder folder(fs::path(options.folder) / group);
     try {
-      status.held = options.release ? co_await folder.release() : folder.held();
+      if (options.release) status.held = co_await folder.release();
+      const standby::Finding found = co_await folder.inspect_at_rest(kStepPatience);
+      if (!options.release) status.held = found.held;
       status.state = folder.is_released() ? State::kReleased : State::kFollowing;
       if (status.held) co_return;
       status.trouble = Error(ErrorCode::kFailed, "{}{}", folder.is_released() ? "it is released, but " : "",
-                             folder.inspect().why_none);
+                             found.why_none);
       if (options.release || !folder.is_released()) status.state = State::kFailing;
     } catch (const Error& error) {
       status.state = State::kFailing;
@@ -73,7 +78,7 @@ Task<> run_locally(Invocation& invocation, const Options& options) {
     }
   });
   print_standby(invocation, groups, options.folder, options.release);
-  require_no_trouble(groups, options);
+  require_no_trouble(groups, options.service.groups);
 }
 
 // A service looks at the disks only when it takes a step, so they may have changed since.
@@ -93,23 +98,9 @@ Task<StandbyGroups> inspected(StandbyGroups groups, fs::path directory) {
   co_return groups;
 }
 
-// From each image in the standby's folder to its disk.
-using Links = std::map<fs::path, fs::path>;
-
-Links images_in(const fs::path& directory) {
-  Links images;
-  std::error_code ignored;
-  for (const fs::path& group : fs::directory_iterator(directory, ignored)) {
-    for (const fs::path& image : fs::directory_iterator(group, ignored)) {
-      if (image.extension() == ".img") images[image] = fs::canonical(image, ignored);
-    }
-  }
-  return images;
-}
-
-// A link with a wrong name would never be used, so a new one is checked against the store.
-Task<> link_disks(const Bucket& bucket, const Options& options) {
-  const Links images = options.onto.empty() ? Links() : images_in(options.folder);
+// By group.
+std::map<std::string, VolumePaths> parse_onto(const Options& options) {
+  std::map<std::string, VolumePaths> disks;
   for (const auto& [name, disk] : parse_volume_paths(options.onto, "--onto")) {
     const size_t slash = name.find('/');
     if (slash == std::string::npos) throw Error(ErrorCode::kUsage, "--onto takes GROUP/VOLUME=PATH");
@@ -119,23 +110,9 @@ Task<> link_disks(const Bucket& bucket, const Options& options) {
     check_name("volume", volume);
     if (!options.service.all && std::ranges::count(options.service.groups, group) == 0)
       throw Error(ErrorCode::kUsage, "--onto {} names none of the standby's groups", name);
-    if (!fs::exists(disk)) throw Error(ErrorCode::kUsage, "{} does not exist", disk.string());
-    const fs::path link = fs::path(options.folder) / group / standby::image_name(volume);
-    std::error_code error;
-    if (fs::canonical(link, error) == fs::canonical(disk)) continue;
-    if (!(co_await find_catalogue(bucket, group)).state.find_volume(volume))
-      throw Error(ErrorCode::kNotFound, "the store's {} has no volume {}", group, volume);
-    for (const auto& [image, taken] : images) {
-      if (taken == fs::canonical(disk) || fs::equivalent(taken, disk, error))
-        throw Error(ErrorCode::kUsage, "{} is the disk of {}: give {} another", disk.string(), image.string(),
-                    name);
-    }
-    fs::create_directories(link.parent_path(), error);
-    fs::create_symlink(fs::absolute(disk), link, error);
-    if (error)
-      throw Error(ErrorCode::kFailed, "cannot link {} to {}: {}", link.string(), disk.string(),
-                  error.message());
+    disks[group][volume] = fs::absolute(disk);
   }
+  return disks;
 }
 
 // It has no name, so a kill leaves nothing behind.
@@ -159,10 +136,17 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (!options.verify_within.empty()) settings.verify_within = parse_duration(options.verify_within);
   if (!options.at.empty()) settings.at = parse_point(options.at);
 
+  std::map<std::string, VolumePaths> onto = parse_onto(options);
   const Bucket bucket = invocation.open_kit(options.reading.kit);
   if (std::error_code error; !fs::create_directories(options.folder, error) && error)
     throw Error(ErrorCode::kFailed, "cannot make the folder {}: {}", options.folder, error.message());
-  co_await link_disks(bucket, options);
+  for (const auto& [group, disks] : onto) settings.groups.push_back(group);
+  settings.set_up_folder = [&](const Catalogue& newest) {
+    const std::string& group = newest.group.name;
+    for (const auto& [volume, disk] : onto[group])
+      standby::link_disk(fs::path(options.folder) / group, volume, disk, newest.state);
+    onto.erase(group);
+  };
   if (settings.all) settings.found = standby::groups_in(options.folder);
   settings.given_up = options.reading.given_up;
   settings.memory = options.reading.cache;
@@ -188,7 +172,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     co_await write_metrics();
     const StandbyGroups groups = co_await inspected(service.groups(), options.folder);
     print_standby(invocation, groups, options.folder, true);
-    co_return require_no_trouble(groups, options);
+    co_return require_no_trouble(groups, settings.groups);
   }
   co_await write_metrics();
   service.start();

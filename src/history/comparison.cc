@@ -17,6 +17,9 @@ constexpr size_t kReadsAtOnce = 8;
 constexpr size_t kVolumesAtOnce = 4;
 constexpr size_t kPacksAtOnce = 32;
 constexpr size_t kExtentsInMemory = kMiB;
+constexpr size_t kPartsAtOnce = 16;
+constexpr uint64_t kPage = 4 * kKiB;
+constexpr uint64_t kMostFailedPages = 64 * kKiB;
 
 // An extent, and the lower half of its bytes' checksum.
 struct Cell {
@@ -120,18 +123,20 @@ void add_cells(const Extent& extent, std::span<const uint32_t> lower, std::vecto
 // both lower ones.
 class Comparison {
  public:
-  Comparison(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs, SpotRange bounds)
+  Comparison(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs)
       : moment_(moment),
-        bounds_(bounds),
         disks_(std::move(disks)),
         differs_(std::move(differs)),
         undecided_(scratch, kExtentsInMemory) {}
 
   // Whole pieces are compared in the volumes' order. The rest is decided in that of the packs, so that each
   // pack's block sums are fetched once.
-  Task<uint64_t> run() {
-    auto next = disks_.begin();
-    co_await parallel_for(disks_.size(), kVolumesAtOnce, [&](size_t) { return walk(next++->first); });
+  Task<uint64_t> run(std::vector<SpotRange> parts) {
+    const size_t at_once = parts.empty() ? kVolumesAtOnce : kPartsAtOnce;
+    if (parts.empty()) {
+      for (const auto& [volume, disk] : disks_) parts.push_back(range_of(volume, 0, kMaxVolumeSize));
+    }
+    co_await parallel_for(parts.size(), at_once, [&](size_t index) { return walk(parts[index]); });
     co_await parallel_for(kPacksAtOnce, kPacksAtOnce, [this](size_t) -> Task<> {
       for (Extents pack; !(pack = co_await next_pack()).empty();) co_await decide(std::move(pack));
     });
@@ -139,10 +144,11 @@ class Comparison {
   }
 
  private:
-  Task<> walk(VolumeId volume) {
+  Task<> walk(SpotRange bounds) {
+    const VolumeId volume = bounds.from.volume;
     const Extent all{.volume = volume, .length = moment_.volumes().at(volume).size};
-    if (!all.range().overlaps(bounds_)) co_return;
-    const Extent part = all.cut_to(bounds_);
+    if (!all.range().overlaps(bounds)) co_return;
+    const Extent part = all.cut_to(bounds);
     for (uint64_t at = part.offset; at < part.end();) {
       const Scan scan = co_await moment_.scan(range_of(volume, at, part.end()));
       std::vector<Range> holes;
@@ -272,7 +278,8 @@ class Comparison {
     co_await parallel_for(reads.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
       const auto turn = co_await reads_.acquire();
       const Spot start = reads[index].front().extent.first();
-      const Bytes content = co_await disks_.at(start.volume)->read(Range::between(start.offset, ends[index]));
+      const Bytes content =
+          co_await disks_.at(start.volume)->read_or_mark(Range::between(start.offset, ends[index]));
       co_await offload(Pool::kCompute, [&] {
         for (auto& [extent, lower, found_upper] : reads[index]) {
           if (extent.end() - start.offset > content.size()) continue;
@@ -284,7 +291,6 @@ class Comparison {
   }
 
   Moment& moment_;
-  SpotRange bounds_;
   ComparedDisks disks_;
   ExtentSink differs_;
   ExtentSorter undecided_;
@@ -297,17 +303,41 @@ class Comparison {
 
 }  // namespace
 
+Task<Bytes> ComparedDisk::read_or_mark(Range range) {
+  const uint64_t first = range.offset / kPage;
+  const uint64_t pages = ((range.end() + kPage - 1) / kPage) - first;
+  try {
+    Bytes content = co_await read(range);
+    unreadable_.remove(Range::between(first * kPage, (first + pages) * kPage));
+    co_return content;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kFailed || (pages <= 1 && ++failed_pages_ > kMostFailedPages)) throw;
+  }
+  if (pages <= 1) {
+    unreadable_.add({first * kPage, kPage});
+    const std::string word = fmt::format("unreadable {:016x} ", runtime().random());
+    std::string mark;
+    while (mark.size() < range.length) mark += word;
+    co_return Bytes(mark.substr(0, range.length));
+  }
+  const uint64_t middle = (first + (pages / 2)) * kPage;
+  Chain halves;
+  halves.push_back(co_await read_or_mark(Range::between(range.offset, middle)));
+  halves.push_back(co_await read_or_mark(Range::between(middle, range.end())));
+  co_return flatten(halves);
+}
+
 Task<uint64_t> find_differing(Moment& moment, ComparedDisks disks, Disk& scratch, ExtentSink differs,
-                              SpotRange bounds) {
-  Comparison comparison(moment, std::move(disks), scratch, std::move(differs), bounds);
-  co_return co_await comparison.run();
+                              std::vector<SpotRange> parts) {
+  Comparison comparison(moment, std::move(disks), scratch, std::move(differs));
+  co_return co_await comparison.run(std::move(parts));
 }
 
 Task<> read_data(ComparedDisk& disk, Range range, std::function<Task<bool>(uint64_t, Bytes)> use) {
   for (uint64_t at = range.offset; at < range.end();) {
     at = co_await disk.skip_hole(at);
     if (at >= range.end()) break;
-    const Bytes content = co_await disk.read({at, std::min(kLongestRead, range.end() - at)});
+    const Bytes content = co_await disk.read_or_mark({at, std::min(kLongestRead, range.end() - at)});
     if (content.empty() || !co_await use(at, content)) break;
     at += content.size();
   }

@@ -115,7 +115,13 @@ Task<uint64_t> ImageTarget::find_differing(Moment& moment, Disk& scratch, Extent
   std::list<ComparedImage> images;
   ComparedDisks disks;
   for (const auto& [volume, image] : images_) disks[volume] = &images.emplace_back(*image);
-  co_return co_await varve::find_differing(moment, disks, scratch, std::move(differs));
+  const uint64_t bytes = co_await varve::find_differing(moment, disks, scratch, std::move(differs));
+  co_await offload(Pool::kBlocking, [&] {  // A write to a part of a page would have to read the rest.
+    for (const auto& [volume, disk] : disks) {
+      for (const Range& range : disk->unreadable()) images_.at(volume)->zero(range.offset, range.length);
+    }
+  });
+  co_return bytes;
 }
 
 FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)

@@ -92,12 +92,14 @@ def test_kills_never_leave_a_torn_group_beside_collections(lab):
             else:
                 time.sleep(chance.uniform(0, 0.3))
         left = images(folder)
+        is_vouched_for = lab.json(*words(lab, "g", "--status"), expect=None)["groups"][0]["time"]
         lab.set_store(errors=1)
         with lab.start_varve(*words(lab, "g")) as cut_off:
             wait_until(lambda log=cut_off.log: "keeping" in log.read_text(), "its start")
             assert cut_off.stop() == 0
         lab.set_store(errors=0)
         torn += left != images(folder)
+        assert left == images(folder) or not is_vouched_for
         held = lab.json("standby", "g", "--to", folder.parent, "--status")["groups"][0]
         assert violations(Point.at("g", parse_time(held["time"])), folder, lab.records) == []
     print(f"{torn} of the kills were between two moments")
@@ -213,7 +215,7 @@ def test_a_device_follows_until_another_program_writes_it(lab, folder):
     (folder / "backing").write_bytes(junk := os.urandom(4 * MiB))
     device = Path(run("losetup", "-f", "--show", folder / "backing").stdout.strip())
     try:
-        assert "no volume x" in lab.varve(*words(lab, "g", "--onto", f"g/x={device}"), expect=1).stderr
+        assert "no volume x" in once(lab, "--onto", f"g/x={device}", expect=1)["error"]
         assert once(lab, "--onto", f"g/v={device}", "--drop-differences")["saved"] == []
         lab.varve("volume", "resize", "g/v", "3MiB")
         lab.wait("g", "shipped")
@@ -248,6 +250,26 @@ def test_once_mends_a_file_that_has_rotted_and_says_when_it_verified(lab):
     assert is_current(lab)
     assert parse_time(mended["verified"]) > parse_time(first["verified"])
     assert Path(mended["saved"][1]).read_bytes().startswith(b"rotten")
+
+
+def test_trouble_with_one_onto_stops_no_other_group(lab, folder):
+    for group in ("g", "h"):
+        lab.create_group(group)
+    host, leaving = lab.protect("g/v", "h/v", size=MiB), lab.protect("g/w", size=MiB)
+    (disk := folder / "disk").touch()
+    standby = words(lab, "--all", "--once", f"--onto=g/w={disk}")
+    for group in ("g", "h"):
+        lab.wait(group, "shipped")
+    lab.varve(*standby)
+    leaving.stop()
+    lab.varve("volume", "retire", "g/w", "--yes")
+    lab.wait("g", "shipped")
+    for _ in ("it follows the retirement", "it starts again"):
+        lab.varve(*standby)
+    write_pages(host, "h/v", 3)
+    lab.wait("h", "shipped")
+    assert "does not exist" in lab.varve(*standby, f"--onto=g/v={folder}/none", expect=2).stderr
+    assert is_current(lab, "h")
 
 
 def test_mistakes_are_refused_and_change_nothing(lab):

@@ -8,8 +8,30 @@ class SimFolder::Opened : public standby::StandbyDisk {
       : folder_(folder), inode_(std::move(inode)), file_(std::move(file)) {}
 
   bool is_device() const override { return inode_->is_device; }
-  Task<Bytes> read(Range range) override { return file_->read(range.offset, range.length); }
+  uint64_t size() const override { return size_; }
   Task<> sync() override { return file_->sync(); }
+
+  Task<Bytes> read(Range range) override {
+    if (!range.within(inode_->bad).empty()) throw Error(ErrorCode::kFailed, "Input/output error");
+    Bytes content = co_await file_->read(range.offset, range.length);
+    folder_.image_bytes_read += content.size();
+    co_return content;
+  }
+
+  Task<bool> reserve(std::vector<Range> ranges) override {
+    ++inode_->changes;
+    for (const Range& range : ranges) take_room(range.length);
+    co_await sleep_for(100us);
+    co_return true;
+  }
+
+  Task<> unreserve() override {
+    ++inode_->changes;
+    if (folder_.room != UINT64_MAX) folder_.room += std::exchange(inode_->reserved, 0);
+    co_return;
+  }
+
+  Task<uint64_t> free_room() override { co_return folder_.room; }
 
   void require_room(uint64_t size) const override {
     if (is_device() && size > file_->size()) throw Error(ErrorCode::kNoSpace, "the device is too small");
@@ -24,6 +46,12 @@ class SimFolder::Opened : public standby::StandbyDisk {
   Task<> write(std::span<const Filled> parts) override {
     for (const auto& [spot, content] : parts) {
       require_room(spot.offset + content.size());
+      take_room(content.size() - std::min<uint64_t>(content.size(), inode_->reserved));
+      inode_->reserved -= std::min<uint64_t>(content.size(), inode_->reserved);
+      if (const Range hit = inode_->bad.within({spot.offset, content.size()}); !hit.empty()) {
+        if (hit.length < inode_->bad.length) throw Error(ErrorCode::kFailed, "Input/output error");
+        inode_->bad = {};
+      }
       note_change();
       co_await file_->write(spot.offset, Chain(1, content));
     }
@@ -39,6 +67,13 @@ class SimFolder::Opened : public standby::StandbyDisk {
   }
 
  private:
+  void take_room(uint64_t bytes) {
+    if (folder_.room == UINT64_MAX) return;
+    if (bytes > folder_.room) throw Error(ErrorCode::kNoSpace, "No space left on device");
+    folder_.room -= bytes;
+    inode_->reserved += bytes;
+  }
+
   void note_change() {
     ++inode_->changes;
     folder_.changed.notify();
@@ -47,6 +82,7 @@ class SimFolder::Opened : public standby::StandbyDisk {
   SimFolder& folder_;
   std::shared_ptr<Inode> inode_;
   std::unique_ptr<File> file_;
+  uint64_t size_ = file_->size();
 };
 
 class SimFolder::Handle : public standby::Folder {

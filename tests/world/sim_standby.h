@@ -19,6 +19,9 @@ class SimFolder {
   // As rot or another machine would: the stamp stays.
   Task<> change_unseen(std::string name, uint64_t offset, Bytes content);
 
+  // Reads of that page fail until all of it is written.
+  void spoil(const std::string& name, uint64_t page) { names_.at(name)->bad = {page, 4 * kKiB}; }
+
   Task<Bytes> content(std::string name);
   bool is_device(const std::string& name) const { return names_.at(name)->is_device; }
   std::vector<std::string> names() const;
@@ -28,6 +31,8 @@ class SimFolder {
 
   SimDisk disk;
   bool is_released = false;
+  uint64_t room = UINT64_MAX;  // How many more bytes the images can be given. Each write needs its own.
+  uint64_t image_bytes_read = 0;
   Signal changed;  // By a standby: an image, or a name.
 
  private:
@@ -35,6 +40,8 @@ class SimFolder {
     std::string file;
     bool is_device = false;
     uint64_t changes = 0;
+    uint64_t reserved = 0;
+    Range bad;
   };
   class Handle;
   class Opened;

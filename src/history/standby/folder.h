@@ -10,21 +10,38 @@ constexpr std::string_view kStateFolder = ".varve-standby";
 
 inline std::string image_name(const std::string& volume) { return volume + ".img"; }
 
+constexpr std::string_view kRetiredEnding = ".retired";
+
+// The `changes` of a device whose writes the kernel does not count.
+constexpr std::string_view kUncounted = "uncounted";
+
 // Stored: fields may only be appended.
 struct DiskStamp {
   std::string identity;  // The same after a reboot, and another for any other disk that has a name.
   std::string changes;   // Another after any write through this machine, and for a device after a reboot.
   bool operator==(const DiskStamp&) const = default;
+
+  // A note has no `changes` while a step takes its room.
+  bool allows(const DiskStamp& found) const {
+    return identity == found.identity && (changes.empty() || changes == found.changes);
+  }
 };
 
 // A file or a device. Nobody else had it open for writing, and no splitter can take it while this lives.
 class StandbyDisk : public ComparedDisk {
  public:
   virtual bool is_device() const = 0;
+  virtual uint64_t size() const = 0;  // When it was opened.
 
   // Throws kNoSpace for a device that is smaller. A larger one keeps its size, and its bytes beyond.
   virtual void require_room(uint64_t size) const = 0;
   virtual Task<> resize(uint64_t size) = 0;
+
+  // Takes the room for writes to these ranges, or throws kNoSpace. No byte changes, and no size. False if
+  // they will need room all the same, as where a file system never overwrites in place.
+  virtual Task<bool> reserve(std::vector<Range> ranges) = 0;
+  virtual Task<> unreserve() = 0;
+  virtual Task<uint64_t> free_room() = 0;
 
   // In order of address.
   virtual Task<> write(std::span<const Filled> parts) = 0;
@@ -32,6 +49,11 @@ class StandbyDisk : public ComparedDisk {
   virtual Task<> lay_out(Range /*range*/) { co_return; }  // As Image's.
   virtual Task<> sync() = 0;
   virtual Task<DiskStamp> stamp() = 0;
+
+  // A write to a part of a page would have to read the rest.
+  Task<> clear_unreadable() {
+    for (const Range& range : unreadable()) co_await zero(range);
+  }
 };
 
 class Folder {

@@ -1,8 +1,11 @@
 #include "history/standby/local_folder.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -20,6 +23,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kLooksAtOnce = 256;
 constexpr Duration kLockPause = 20ms;
 constexpr Duration kLockPatience = 10min;  // A standby first ends the step that it is writing.
 constexpr Duration kLookPatience = 5s;     // One hung disk must not keep a splitter from serving the others.
@@ -30,11 +34,15 @@ const std::string kHandedOver = fmt::format("{}/handed-over", kStateFolder);
 void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync(); }
 
 // The columns are those of the kernel's Documentation/block/stat.rst.
-uint64_t sectors_changed(dev_t device) {
+std::optional<uint64_t> sectors_changed(dev_t device) {
   constexpr size_t kWritten = 6;
   constexpr size_t kDiscarded = 13;
+  const fs::path about = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  for (const char* setting : {"queue/iostats", "../queue/iostats"}) {  // The second is a partition's.
+    if (std::ifstream(about / setting).get() == '0') return std::nullopt;
+  }
   std::array<uint64_t, kDiscarded + 1> columns{};
-  std::ifstream counts(fmt::format("/sys/dev/block/{}:{}/stat", major(device), minor(device)));
+  std::ifstream counts(about / "stat");
   for (uint64_t& column : columns) counts >> column;
   return columns[kWritten] + columns[kDiscarded];
 }
@@ -44,36 +52,87 @@ std::string lasting_identity_of(const fs::path& path, bool is_device) {
 }
 
 std::string changes_of(const fs::path& path, const struct stat& facts) {
-  return S_ISBLK(facts.st_mode)
-             ? fmt::format("{} {}", identity_of(path), sectors_changed(facts.st_rdev))
-             : fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+  if (!S_ISBLK(facts.st_mode))
+    return fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+  const std::optional<uint64_t> count = sectors_changed(facts.st_rdev);
+  return count ? fmt::format("{} {}", identity_of(path), *count) : std::string(kUncounted);
 }
 
 Finding compare_stamps(const Folder& folder, const StandbyNote& note) {
-  Finding found{.held = note.whole_moment(), .volumes = note.held ? note.held->volumes : Shapes()};
+  Finding found{.held = note.whole_moment(),
+                .volumes = note.held ? note.held->volumes : Shapes(),
+                .is_pending = note.pending.has_value()};
   if (!found.held || note.pending) return found;
   for (const auto& [volume, left] : note.disks) {
     const std::string path = folder.path_of(image_name(volume));
     struct stat facts{};
     const bool is_same_disk = ::stat(path.c_str(), &facts) == 0 &&
                               lasting_identity_of(path, S_ISBLK(facts.st_mode)) == left.identity;
-    if (is_same_disk && changes_of(path, facts) == left.changes) continue;
+    const std::string changes = changes_of(path, facts);
+    if (is_same_disk && changes != kUncounted && left.allows({left.identity, changes})) continue;
     // A device's count begins anew with each attachment, and a reboot must not prevent a failover.
-    const bool has_lost_count = S_ISBLK(facts.st_mode) && !left.changes.starts_with(identity_of(path) + " ");
+    const bool has_lost_count = changes == kUncounted || (S_ISBLK(facts.st_mode) &&
+                                                          !left.changes.starts_with(identity_of(path) + " "));
     if (!is_same_disk || !has_lost_count || folder.has(kHandedOver))
       return {std::nullopt, path + " is not as the standby left it", found.volumes};
-    found.held->warnings.push_back(
-        path + " has been attached anew, so only a comparison can show that nothing else has written it");
+    found.doubts.push_back(fmt::format(
+        "{} {}, so only a comparison can show that nothing else has written it", path,
+        changes == kUncounted ? "counts no writes, as its queue/iostats is 0" : "has been attached anew"));
+    found.held->warnings.push_back(found.doubts.back());
   }
   return found;
+}
+
+// Writing again what is there makes a thin device, or a file system with no other way, give it a place.
+void allocate_by_writing(const Image& image, Range range) {
+  constexpr uint64_t kSector = 512;
+  const Filled same{{.offset = range.offset}, image.read(range)};
+  for (uint64_t at = 0; at < same.content.size(); at += kSector) {
+    if (!is_all_zero(same.content.slice(at, std::min(kSector, same.content.size() - at)))) continue;
+    image.write({&same, 1}, false);
+    return;
+  }
+}
+
+// False if the file system does not promise the room.
+bool allocate(const Descriptor& file, std::span<const Range> ranges) {
+  constexpr int64_t kZfs = 0x2fc12fc1;
+  struct statfs facts{};
+  if (::fstatfs(file.number(), &facts) != 0 || facts.f_type == BTRFS_SUPER_MAGIC || facts.f_type == kZfs)
+    return false;
+  const int mode = FALLOC_FL_KEEP_SIZE | (facts.f_type == XFS_SUPER_MAGIC ? FALLOC_FL_UNSHARE_RANGE : 0);
+  return std::ranges::all_of(ranges, [&](Range range) {
+    if (::fallocate(file.number(), mode, static_cast<off_t>(range.offset),
+                    static_cast<off_t>(range.length)) == 0)
+      return true;
+    if (errno != EOPNOTSUPP)
+      throw_errno("the step is not begun, as it cannot have its room in " + file.path().string());
+    return false;
+  });
+}
+
+// Room that was never written still counts as a hole.
+void free_holes(const Descriptor& file) {
+  const auto size = static_cast<off_t>(file.size());
+  for (off_t hole = ::lseek(file.number(), 0, SEEK_HOLE); hole >= 0 && hole < size;) {
+    const off_t data = ::lseek(file.number(), hole, SEEK_DATA);
+    if (data < 0 && errno != ENXIO) return;
+    const off_t end = data < 0 ? size : data;
+    if (::fallocate(file.number(), FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, hole, end - hole) != 0) return;
+    hole = ::lseek(file.number(), end, SEEK_HOLE);
+  }
+  std::ignore = ::ftruncate(file.number(), size);
 }
 
 class LocalStandbyDisk : public StandbyDisk {
  public:
   explicit LocalStandbyDisk(const fs::path& path)
-      : image_(path, Others::kMayRead), identity_(lasting_identity_of(path, image_.is_device())) {}
+      : image_(path, Others::kMayRead),
+        identity_(lasting_identity_of(path, image_.is_device())),
+        size_(image_.file().size()) {}
 
   bool is_device() const override { return image_.is_device(); }
+  uint64_t size() const override { return size_; }
   void require_room(uint64_t size) const override { image_.require_room(size); }
 
   Task<Bytes> read(Range range) override {
@@ -85,6 +144,28 @@ class LocalStandbyDisk : public StandbyDisk {
   Task<> resize(uint64_t size) override {
     return offload(Pool::kBlocking, [this, size] {
       if (image_.file().size() != size) image_.resize(size);
+    });
+  }
+  Task<bool> reserve(std::vector<Range> ranges) override {
+    return offload(Pool::kBlocking, [this, ranges = std::move(ranges)] {
+      if (!is_device()) return allocate(image_.file(), ranges);
+      for (const Range& range : ranges) {
+        for (const Range& part : readable_in(range)) allocate_by_writing(image_, part);
+      }
+      if (::fsync(image_.file().number()) != 0)
+        throw_errno("the step is not begun, as it cannot have its room on " + image_.path().string());
+      return true;
+    });
+  }
+  Task<> unreserve() override {
+    if (!is_device()) co_await offload(Pool::kBlocking, [this] { free_holes(image_.file()); });
+  }
+  Task<uint64_t> free_room() override {
+    return offload(Pool::kBlocking, [this] {
+      struct statfs facts{};
+      if (::fstatfs(image_.file().number(), &facts) != 0)
+        throw_errno("cannot look at " + image_.path().string());
+      return uint64_t{facts.f_bavail} * facts.f_bsize;
     });
   }
   Task<> write(std::span<const Filled> parts) override {
@@ -116,20 +197,16 @@ class LocalStandbyDisk : public StandbyDisk {
  private:
   Image image_;
   std::string identity_;
+  uint64_t size_;
 };
 
 // A disk may be named by its link in a standby's folder, or by a link that leads there.
-std::set<fs::path> unreleased_folders(const std::vector<fs::path>& disks) {
-  std::set<fs::path> places;
+std::optional<fs::path> unreleased_folder(const fs::path& disk, bool follows_links) {
   std::error_code ignored;
-  for (const fs::path& disk : disks) {
-    for (const fs::path& path : {fs::absolute(disk, ignored), fs::canonical(disk, ignored)}) {
-      const LocalFolder folder(path.parent_path());
-      if (path.extension() == ".img" && folder.is_begun() && !folder.has(kHandedOver))
-        places.insert(fs::canonical(path.parent_path(), ignored));
-    }
-  }
-  return places;
+  const fs::path path = follows_links ? fs::canonical(disk, ignored) : fs::absolute(disk, ignored);
+  const LocalFolder folder(path.parent_path());
+  if (path.extension() != ".img" || !folder.is_begun() || folder.has(kHandedOver)) return std::nullopt;
+  return fs::canonical(path.parent_path(), ignored);
 }
 
 // The service of an earlier failover may start again, on disks that a standby has taken back since.
@@ -164,8 +241,15 @@ Task<> LocalFolder::mark(std::string name) {
 }
 
 Task<> LocalFolder::lock() {
-  state_ =
-      co_await offload(Pool::kBlocking, [this] { return std::make_unique<LocalDisk>(path_ / kStateFolder); });
+  const auto take = [this] { return std::make_unique<LocalDisk>(path_ / kStateFolder); };
+  try {
+    state_ = co_await offload(Pool::kBlocking, take);
+    co_return;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kExists) throw;
+  }
+  co_await sleep_for(kLockPause);  // inspect_at_rest() holds it for an instant.
+  state_ = co_await offload(Pool::kBlocking, take);
 }
 
 Task<std::unique_ptr<StandbyDisk>> LocalFolder::open(std::string name) {
@@ -214,6 +298,39 @@ Finding LocalFolder::inspect() const {
   }
 }
 
+Task<Finding> LocalFolder::inspect_at_rest(Duration patience) const {
+  for (const Instant deadline = now() + patience;; co_await sleep_for(kLockPause)) {
+    Finding found = inspect();
+    if (!found.held || !found.is_pending) co_return found;
+    const bool is_running =
+        ::flock(Descriptor(path_ / kStateFolder, O_RDONLY | O_DIRECTORY).number(), LOCK_SH | LOCK_NB) != 0;
+    if ((is_running && now() < deadline) || !inspect().is_pending) continue;
+    found.held.reset();
+    found.why_none =
+        is_running ? "its disks are between two moments, as a standby has not ended its step: see its log"
+                   : "its disks are between two moments, as a step is unfinished. A standby's start or "
+                     "--release ends it, with no store";
+    co_return found;
+  }
+}
+
+uint64_t LocalFolder::fetched_bytes() const {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path_ / kStateFolder / kRedoFile, error);
+  return error ? 0 : size;
+}
+
+Task<> LocalFolder::finish() {
+  try {
+    co_await lock();
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kExists) throw;
+    co_return;
+  }
+  StandbyNote note = co_await load_note(*this);
+  co_await finish_step(*this, note);
+}
+
 Task<std::optional<Held>> LocalFolder::release() {
   co_await mark(kReleased);
   const auto notice = runtime().at(now() + kLookPatience, [this] {
@@ -227,9 +344,19 @@ Task<std::optional<Held>> LocalFolder::release() {
     }
     if (!state_) co_await sleep_for(kLockPause);
   }
+  if (!is_released()) co_await mark(kReleased);  // The lock's last holder was taking the disks back.
   StandbyNote note = co_await load_note(*this);
+  // A kill has left stamps that allow any write, and they must show the splitter's.
+  const auto is_open = [](const auto& disk) { return disk.second.changes.empty(); };
+  if (!note.pending && std::ranges::any_of(note.disks, is_open)) {
+    for (auto& [volume, left] : note.disks) {
+      if (left.changes.empty())
+        left.changes = (co_await (co_await open(image_name(volume)))->stamp()).changes;
+    }
+    co_await save_note(*this, note);
+  }
   co_await finish_step(*this, note);
-  std::optional<Held> moment = held();
+  std::optional<Held> moment = inspect().held;
   co_await mark(kHandedOver);
   co_return moment;
 }
@@ -247,12 +374,20 @@ std::vector<std::string> groups_in(const fs::path& directory) {
 
 Task<> release_disks(std::vector<fs::path> disks, std::map<std::string, std::string> claims) {
   std::set<fs::path> places;
-  try {
-    places = co_await with_timeout(kLookPatience, "looking at the disks",
-                                   in_background([disks] { return unreleased_folders(disks); }));
-  } catch (const Error& error) {
-    spdlog::warn("no standby is told to release its disks: {}", error.what());
-  }
+  co_await parallel_for(disks.size(), kLooksAtOnce, [&](size_t index) -> Task<> {
+    for (const bool follows_links : {false, true}) {
+      try {
+        const auto look = [disk = disks[index], follows_links] {
+          return unreleased_folder(disk, follows_links);
+        };
+        if (const auto place = co_await with_timeout(kLookPatience, "looking at it", in_background(look)))
+          places.insert(*place);
+      } catch (const Error& error) {
+        spdlog::warn("no standby is told to release {}: {}", disks[index].string(), error.what());
+        break;
+      }
+    }
+  });
   for (const fs::path& place : places) {
     const LocalFolder folder(place);
     if (folder.is_released()) continue;

@@ -12,7 +12,9 @@ constexpr size_t kReleasesAtOnce = 64;
 struct Finding {
   std::optional<Held> held;  // The moment that they hold, or reach with no store.
   std::string why_none = "its disks hold no whole moment";
-  Shapes volumes;  // Those of the note, whatever has become of their disks.
+  Shapes volumes;                   // Those of the note, whatever has become of their disks.
+  bool is_pending = false;          // They have yet to reach it.
+  std::vector<std::string> doubts;  // Those of the moment's warnings that are about the disks.
 };
 
 class LocalFolder : public Folder {
@@ -32,7 +34,15 @@ class LocalFolder : public Folder {
 
   // These need no lock.
   Finding inspect() const;
-  std::optional<Held> held() const { return inspect().held; }
+
+  // It waits for a running standby to end its step. It names no moment while one is unfinished.
+  Task<Finding> inspect_at_rest(Duration patience) const;
+
+  // By the step that is being prepared.
+  uint64_t fetched_bytes() const;
+
+  // Ends a step that a standby has left unfinished, unless one is running.
+  Task<> finish();
 
   // Hands the disks over: once it returns, no standby writes them until it is told to take them back. Returns
   // the moment that they were left at, if they hold one.

@@ -10,6 +10,10 @@ namespace {
 
 constexpr SealedKind kNoteKind{"varve standby", 1};
 
+constexpr const char* kSpareFile = "spare";
+constexpr uint64_t kLeastSpare = 32 * kKiB;
+constexpr uint64_t kSparePerVolume = kKiB;
+
 }  // namespace
 
 StandbyNote decode_note(const Bytes& stored) { return decode<StandbyNote>(kNoteKind.open(stored)); }
@@ -30,14 +34,33 @@ Task<StandbyNote> load_note(Folder& folder) {
 }
 
 Task<> save_note(Folder& folder, const StandbyNote& note) {
-  return folder.state().save(kNoteFile, kNoteKind.seal(encode(note)));
+  const Bytes sealed = kNoteKind.seal(encode(note));
+  try {
+    co_return co_await folder.state().save(kNoteFile, sealed);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNoSpace) throw;
+  }
+  co_await folder.state().remove(kSpareFile);
+  co_await folder.state().save(kNoteFile, sealed);
+}
+
+Task<> keep_room_for_note(Folder& folder, size_t volumes) {
+  const uint64_t room = kLeastSpare + (volumes * kSparePerVolume);
+  const auto spare = co_await folder.state().open(kSpareFile);
+  if (spare->size() < room) co_await spare->resize(room);
 }
 
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
   if (!note.pending || !note.held) co_return;
   const PendingStep step = *note.pending;
   const Shapes volumes = note.held->volumes;
-  for (const auto& [from, to] : step.renames) co_await folder.rename(from, to);
+  // A retired volume's image goes first and only once, since a new volume may take its name.
+  for (const auto& [from, to] : step.renames) {
+    if (to.ends_with(kRetiredEnding) && !folder.has(to)) co_await folder.rename(from, to);
+  }
+  for (const auto& [from, to] : step.renames) {
+    if (!to.ends_with(kRetiredEnding)) co_await folder.rename(from, to);
+  }
   for (const auto& [id, volume] : volumes) {
     if (disks.contains(id)) continue;
     disks[id] = co_await folder.open(image_name(volume.name));
@@ -66,21 +89,6 @@ Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
   note.pending.reset();
   co_await save_note(folder, note);
   co_await file->resize(0);
-}
-
-Task<> take_back(Folder& folder) {
-  try {
-    StandbyNote note = co_await load_note(folder);
-    if (!folder.is_released()) co_await finish_step(folder, note);
-    for (const auto& [volume, stamp] : note.disks) {
-      if (folder.has(image_name(volume))) co_await folder.open(image_name(volume));
-    }
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::kExists) throw;
-    spdlog::debug("the disks are taken as they are: {}", error.what());
-  }
-  co_await folder.state().remove(kNoteFile);
-  co_await folder.end_release();
 }
 
 }  // namespace varve::standby

@@ -19,6 +19,10 @@ struct Held {
   // Since then, by this machine's clock, each byte of the disks has been written, or read and found right.
   std::optional<Timestamp> verified;
   bool operator==(const Held&) const = default;
+
+  bool has_volume(std::string_view name) const {
+    return std::ranges::any_of(volumes, [&](const auto& entry) { return entry.second.name == name; });
+  }
 };
 
 // What is left to do until the disks hold the moment. Any of it may have been done already.
@@ -51,7 +55,7 @@ struct StandbyNote {
 
   // The moment, unless some disk is known not to hold it even after the pending step.
   std::optional<Held> whole_moment() const {
-    return held && changed.empty() && disks.size() == held->volumes.size() ? held : std::nullopt;
+    return held && !held->has_volume(changed) && disks.size() == held->volumes.size() ? held : std::nullopt;
   }
 };
 
@@ -63,12 +67,11 @@ bool has_images(const Folder& folder, const Held& held);
 Task<StandbyNote> load_note(Folder& folder);
 Task<> save_note(Folder& folder, const StandbyNote& note);
 
+// From now on the note of so many volumes can be saved, also if other groups have filled the file system.
+Task<> keep_room_for_note(Folder& folder, size_t volumes);
+
 // Does the note's pending step, if it has one. It opens those of the disks that it is not given.
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks = {});
-
-// From now on the disks count as old ones that the standby has never seen, and it may write them again.
-// Throws kExists while one is in use.
-Task<> take_back(Folder& folder);
 
 // The end of a refusal.
 constexpr std::string_view kHowToTakeBack =

@@ -12,7 +12,36 @@ namespace {
 constexpr SealedKind kBatchKind{"varve standby redo", 1};
 constexpr size_t kHeader = sizeof(uint64_t);
 
+std::span<const Filled> writes_to(VolumeId volume, const RedoBatch& batch) {
+  return std::ranges::equal_range(batch.writes, volume, {},
+                                  [](const Filled& part) { return part.spot.volume; });
+}
+
 }  // namespace
+
+std::vector<Range> RedoBatch::written_in(VolumeId volume) const {
+  std::vector<Range> ranges;
+  for (const auto& [spot, content] : writes_to(volume, *this)) {
+    if (ranges.empty() || ranges.back().end() != spot.offset) ranges.push_back({spot.offset, 0});
+    ranges.back().length += content.size();
+  }
+  return ranges;
+}
+
+Task<> BatchTarget::expect_scattered(Extents runs) {
+  if (lay_out) co_await lay_out(std::move(runs));
+}
+
+Task<> BatchTarget::write(std::vector<Filled> parts) {
+  co_await offload(Pool::kCompute, [&] { std::ranges::sort(parts, {}, &Filled::spot); });
+  co_await use({.writes = std::move(parts)});
+}
+
+Task<> BatchTarget::zero(Extents holes) {
+  RedoBatch batch;
+  for (const Extent& hole : holes) batch.zeros.emplace_back(hole.volume, Range{hole.offset, hole.length});
+  co_await use(std::move(batch));
+}
 
 RedoBatch decode_batch(const Bytes& encoded, const Shapes& volumes) {
   const auto check = [&](VolumeId id, Range range) {
@@ -30,8 +59,7 @@ RedoBatch decode_batch(const Bytes& encoded, const Shapes& volumes) {
 Task<> write_batch(const RedoBatch& batch, const OpenDisks& disks) {
   for (const auto& [volume, range] : batch.zeros) co_await disks.at(volume)->zero(range);
   for (const auto& [volume, disk] : disks) {
-    const std::span<const Filled> parts = std::ranges::equal_range(
-        batch.writes, volume, {}, [](const Filled& part) { return part.spot.volume; });
+    const std::span<const Filled> parts = writes_to(volume, batch);
     if (!parts.empty()) co_await disk->write(parts);
   }
 }

@@ -11,6 +11,22 @@ constexpr const char* kRedoFile = "redo";
 struct RedoBatch {
   std::vector<std::pair<VolumeId, Range>> zeros;
   std::vector<Filled> writes;  // In order of address.
+
+  // What `writes` cover of one volume. Neighbours are joined.
+  std::vector<Range> written_in(VolumeId volume) const;
+};
+
+// Hands on all that a restore would write.
+class BatchTarget : public RestoreTarget {
+ public:
+  std::function<Task<>(RedoBatch)> use;
+  ExtentSink lay_out;
+
+  void expect(uint64_t /*bytes*/) override {}
+  Task<> reached(Piece /*done*/) override { co_return; }
+  Task<> expect_scattered(Extents runs) override;
+  Task<> write(std::vector<Filled> parts) override;
+  Task<> zero(Extents holes) override;
 };
 
 // Throws kDamaged, also if it does not lie inside `volumes`.
@@ -26,7 +42,6 @@ class Redo {
   Redo(File& file, uint64_t length) : file_(file), length_(length) {}
 
   uint64_t length() const { return length_; }
-  void clear() { length_ = 0; }
 
   // Calls may overlap.
   Task<> append(RedoBatch batch);

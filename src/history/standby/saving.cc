@@ -21,13 +21,14 @@ Task<> SavedBytes::begin() {
 
 Task<> SavedBytes::add(const RedoBatch& batch) {
   for (const auto& [volume, range] : batch.zeros) {
-    if (volume == id_) co_await keep_data(range);
+    if (volume == id_) co_await keep_data(range.within(Range::between(from_, kMaxVolumeSize)));
   }
   co_await parallel_for(batch.writes.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
     const auto& [spot, content] = batch.writes[index];
-    if (spot.volume != id_) co_return;
-    Bytes old = co_await disk_.read({spot.offset, content.size()});
-    co_await keep(spot.offset, std::move(old), content);
+    if (spot.volume != id_ || spot.offset + content.size() <= from_) co_return;
+    const uint64_t skipped = from_ - std::min(from_, spot.offset);
+    Bytes old = co_await disk_.read_or_mark({spot.offset + skipped, content.size() - skipped});
+    co_await keep(spot.offset + skipped, std::move(old), content.slice(skipped));
   });
 }
 
@@ -60,6 +61,7 @@ Task<std::map<std::string, std::string>> SavedBytes::finish(std::string suffix) 
   const auto list = co_await folder_.open(draft("ranges"));
   co_await list->write({&text, 1});
   co_await list->sync();
+  if (!disk_.is_device()) co_await copy_->resize(disk_.size());
   co_await copy_->sync();
   for (const char* kind : {"saved", "ranges"})
     renames[draft(kind)] = fmt::format("{}.{}.{}", volume_.name, suffix, kind);

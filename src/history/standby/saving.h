@@ -8,8 +8,9 @@ namespace varve::standby {
 
 class SavedBytes {
  public:
-  SavedBytes(Folder& folder, VolumeId id, VolumeShape volume, StandbyDisk& disk)
-      : folder_(folder), id_(id), volume_(std::move(volume)), disk_(disk) {}
+  // History has what lies before `from`.
+  SavedBytes(Folder& folder, VolumeId id, VolumeShape volume, StandbyDisk& disk, uint64_t from = 0)
+      : folder_(folder), id_(id), volume_(std::move(volume)), disk_(disk), from_(from) {}
 
   // Call it first. It saves what the volume's size cuts off a file.
   Task<> begin();
@@ -29,6 +30,7 @@ class SavedBytes {
   VolumeId id_;
   VolumeShape volume_;
   StandbyDisk& disk_;
+  uint64_t from_;
   std::unique_ptr<StandbyDisk> copy_;
   RangeSet ranges_;
 };

@@ -7,6 +7,7 @@
 #include "base/util/units.h"
 #include "history/standby/catalogue_watch.h"
 #include "history/standby/rereading.h"
+#include "history/standby/stored_points.h"
 
 namespace varve::standby {
 namespace {
@@ -40,6 +41,7 @@ class Service::Follower {
   Task<> run() {
     while (!service_.is_stopping_) {
       if (!is_released()) co_await race(follow(), until_told_to_leave());
+      co_await put_down(*folder_, std::exchange(hand_, {}));
       if (is_released() && status_.state != State::kReleased) {
         report(State::kReleased,
                Error(ErrorCode::kFailed, "its disks have been released to a splitter. {}", kHowToTakeBack));
@@ -56,7 +58,7 @@ class Service::Follower {
   bool is_released() const { return !takes_back_ && folder_->is_released(); }
 
   Task<> until_told_to_leave() {
-    while (is_writing_ || !(service_.is_stopping_ || is_released())) co_await sleep_for(kHeedEvery);
+    while (hand_.is_writing || !(service_.is_stopping_ || is_released())) co_await sleep_for(kHeedEvery);
   }
 
   Task<> follow() {
@@ -68,7 +70,7 @@ class Service::Follower {
         pauses = 1;
       } catch (const Error& error) {
         const bool is_deleted = is_looking_ && is_locked_ && error.code() == ErrorCode::kNotFound;
-        report(is_deleted ? State::kDeleted : State::kFailing, error);
+        report(is_deleted ? State::kDeleted : is_empty_ ? State::kStarting : State::kFailing, error);
         if (error.code() == ErrorCode::kDamaged) service_.forget_downloads();
         const bool is_dear = is_deleted || (is_stepping_ && error.code() != ErrorCode::kUnavailable &&
                                             error.code() != ErrorCode::kExists);
@@ -95,7 +97,7 @@ class Service::Follower {
 
   // What was begun is finished before the store is asked for anything.
   Task<> attempt() {
-    is_looking_ = is_stepping_ = false;
+    is_looking_ = is_stepping_ = is_empty_ = false;
     if (folder_->is_begun()) co_await open();
     Catalogue catalogue = co_await look();
     // The moment may fall into a gap while it is fetched. A service finds that at its next look.
@@ -111,13 +113,18 @@ class Service::Follower {
     if (!is_locked_) co_await folder_->lock();
     is_locked_ = true;
     if (is_released()) throw Error(ErrorCode::kExists, "its disks are being released");
-    const Defer written([this] { is_writing_ = false; });
-    is_writing_ = true;
-    if (takes_back_) co_await take_back(*folder_);
-    takes_back_ = has_seen_disks_ = false;
-    StandbyNote note = co_await load_note(*folder_);
-    co_await finish_step(*folder_, note);
-    status_.held = note.whole_moment();
+    const Defer written([this] { hand_.is_writing = false; });
+    hand_.is_writing = true;
+    has_seen_disks_ = false;
+    StandbyNote note;
+    try {
+      note = co_await load_note(*folder_);
+      if (!takes_back_ || !folder_->is_released()) co_await finish_step(*folder_, note);
+    } catch (const Error& error) {
+      if (!takes_back_ || error.code() == ErrorCode::kExists) throw;
+      spdlog::debug("the disks are taken as they are: {}", error.what());
+    }
+    status_.held = note.pending ? std::nullopt : note.whole_moment();
     note_ = std::make_unique<StandbyNote>(std::move(note));
   }
 
@@ -129,7 +136,7 @@ class Service::Follower {
     co_return catalogue;
   }
 
-  // Unlike `latest`, it stays before an added volume's first copy, and does not log its warnings each time.
+  // Unlike `latest`, it does not log its warnings each time.
   Task<Timestamp> choose_time(Source& source) const {
     if (options_.at) co_return co_await resolve_point(source, *options_.at);
     const auto catalogue = co_await source.catalogue();
@@ -147,56 +154,68 @@ class Service::Follower {
                 format_duration(options_.delay));
   }
 
-  void require_successor(const Catalogue& catalogue) {
-    const std::optional<Held>& held = note_->held;
+  Task<> require_successor(Archive& archive, const Catalogue& catalogue) {
+    const std::optional<Held> held = note_->held;
     if (!note_->changed.empty()) throw written_by_another();
-    if (held && held->group != catalogue.group.id)
+    if (!held) co_return;
+    if (held->group != catalogue.group.id)
       throw Error(ErrorCode::kFailed, "its disks hold another group of that name. {}", kHowToTakeBack);
-    if (held && held->sequence > catalogue.sequence) {
-      watch_.forget();
-      throw Error(ErrorCode::kFailed, "the bucket has gone back: it ends at {}, and the disks hold {}. {}",
-                  format_time(catalogue.state.time), format_time(held->time), kHowToTakeBack);
-    }
+    if (!co_await has_gone_back(archive, catalogue, *held)) co_return;
+    watch_.forget();
+    throw Error(ErrorCode::kFailed, "{}. {}", describe_going_back(*held), kHowToTakeBack);
+  }
+
+  // The disks may be the only copy of their moment, so nothing but an operator or a gap takes them back.
+  Task<Timestamp> no_earlier_than_held(Timestamp time, const Catalogue& catalogue) const {
+    const std::optional<Held> held = note_->held;
+    if (options_.at || !held || time >= held->time || is_lost(*held, catalogue.state)) co_return time;
+    if ((co_await load_retention(service_.bucket_, catalogue.timeline)).keeps(held->time))
+      co_return held->time;
+    throw Error(
+        ErrorCode::kNotRetained,
+        "its disks stay at {}, which has expired in the bucket, since no later point is due yet. Check the "
+        "group's retention. To go back, give --once --at POINT",
+        format_time(held->time));
   }
 
   Task<> advance(Catalogue newest) {
     const std::shared_ptr<Archive> archive = service_.archive();
-    Source source(*archive, group_);
-    source.give_up(options_.given_up);
-    source.begin_with(std::move(newest));
-    const auto catalogue = co_await source.catalogue();
-    const Timestamp time = co_await choose_time(source);
+    StoredPoints points(*archive, std::move(newest), options_.given_up);
+    const auto catalogue = co_await points.source().catalogue();
+    options_.set_up_folder(*catalogue);
+    is_empty_ = catalogue->state.last_volume == VolumeId{} && !folder_->is_begun();
+    Timestamp time = co_await choose_time(points.source());
     co_await open();
-    require_successor(*catalogue);
-    co_await go_to(source, *catalogue, time);
-    if (!co_await reread(source)) co_await go_to(source, *catalogue, time);
+    if (!takes_back_) {
+      co_await require_successor(*archive, *catalogue);
+      time = co_await no_earlier_than_held(time, *catalogue);
+    }
+    co_await go_to(points, *catalogue, time);
+    if (!co_await reread(points.source())) co_await go_to(points, *catalogue, time);
   }
 
-  Task<> go_to(Source& source, const Catalogue& catalogue, Timestamp time) {
+  Task<> go_to(StoredPoints& points, const Catalogue& catalogue, Timestamp time) {
     const std::optional<Held> before = note_->held;
     const bool is_sound =
         has_seen_disks_ && before && has_images(*folder_, *before) && !is_lost(*before, catalogue.state);
     if (is_sound && before->time == time && before->sequence == catalogue.sequence) co_return;
 
     is_stepping_ = true;
-    Caveats caveats = caveats_of(
-        source, options_.at.value_or(options_.delay > 0s ? Point(Resolved{time}) : Latest{}), time);
     std::unique_ptr<Moment> target;
     {
       const auto turn = co_await service_.limits_.short_steps.acquire();
-      target = co_await Moment::open(source, {time});
+      target = co_await Moment::open(points.source(), {time});
     }
-    const Held held{catalogue.group.id,          time,
-                    target->position(),          target->volumes(),
-                    catalogue.sequence,          caveats.is_unproven,
-                    std::move(caveats.warnings), before ? before->verified : std::nullopt};
+    Held held = points.describe(*target,
+                                options_.at.value_or(options_.delay > 0s ? Point(Resolved{time}) : Latest{}));
+    if (before) held.verified = before->verified;
     if (!is_once_ && held.warnings.size() > (before ? before->warnings.size() : 0))
       spdlog::warn("{}", fmt::join(held.warnings, ". "));
     if (is_sound && before->position == held.position && before->volumes == held.volumes) {
       note_->held = held;
       co_await save_note(*folder_, *note_);
     } else {
-      co_await step(*target, held);
+      co_await finally(step(*target, held), end_step());
     }
     status_.held = note_->held;
     is_stepping_ = false;
@@ -215,8 +234,7 @@ class Service::Follower {
     const auto turn = co_await service_.readings_.acquire();
     const Instant until = now() + options_.every;
     const auto moment = co_await Moment::open(source, {held->time});
-    if (moment->position() != held->position || moment->volumes() != held->volumes)
-      co_return has_seen_disks_ = false;
+    if (!is_moment_of(*moment, *held)) co_return has_seen_disks_ = false;
     for (; slice; slice = due_slice(*note_, within, present())) {
       const Timestamp began = runtime().wall_time();
       if (!co_await check(*moment, *slice)) co_return false;
@@ -234,7 +252,11 @@ class Service::Follower {
     if (slice.empty()) co_return true;
     const std::string& volume = moment.volumes().at(slice.from.volume).name;
     const auto disk = co_await folder_->open(image_name(volume));
-    if (co_await holds(*disk, moment, slice, *folder_, service_.limits_)) co_return true;
+    try {
+      if (co_await holds(*disk, moment, std::vector(1, slice), *folder_, service_.limits_)) co_return true;
+    } catch (const Error&) {
+      if (disk->unreadable().empty()) throw;
+    }
 
     const std::string path = folder_->path_of(image_name(volume));
     const DiskStamp stamp = co_await disk->stamp();
@@ -260,19 +282,17 @@ class Service::Follower {
   }
 
   Task<> step(Moment& target, const Held& held) {
-    OpenDisks disks;
-    const StepResult result = co_await prepare_step(*folder_, *note_, target, held, disks, service_.limits_,
-                                                    options_.drops_differences);
-    const Defer written([this] { is_writing_ = false; });
-    is_writing_ = true;
-    co_await save_note(*folder_, *note_);
-    co_await finish_step(*folder_, *note_, std::move(disks));
+    const StepResult result = co_await take_step(*folder_, *note_, target, held, hand_, service_.limits_,
+                                                 {takes_back_, options_.drops_differences});
+    takes_back_ = false;
     has_seen_disks_ = true;
     status_.sum.moved_bytes += result.moved_bytes;
     std::ranges::copy(result.saved, std::back_inserter(status_.sum.saved));
     if (!result.saved.empty())
       spdlog::warn("{}: what was overwritten is saved in {}", group_, fmt::join(result.saved, ", "));
   }
+
+  Task<> end_step() { co_await put_down(*folder_, std::exchange(hand_, {})); }
 
   Service& service_;
   const Options& options_ = service_.options_;
@@ -286,9 +306,10 @@ class Service::Follower {
   bool takes_back_ = options_.takes_back;
   bool is_locked_ = false;
   bool has_seen_disks_ = false;  // A step has found them as the note says.
+  bool is_empty_ = false;        // The group has never had a volume.
   bool is_looking_ = false;
   bool is_stepping_ = false;
-  bool is_writing_ = false;  // The disks may be between two moments.
+  StepInHand hand_;
 };
 
 Service::Service(const Bucket& bucket, OpenFolder open_folder, File& cache, Options options)

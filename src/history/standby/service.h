@@ -20,12 +20,15 @@ struct Options {
   uint64_t memory = kGiB;
   uint64_t disk_cache = 0;
   std::function<void(Archive&)> set_up_archive = [](Archive&) {};
+  // Before each step. What it throws is that group's trouble.
+  std::function<void(const Catalogue& newest)> set_up_folder = [](const Catalogue&) {};
 
   // Disks that the standby does not know are overwritten in place, which needs no room for a redo or for the
   // old bytes. Off, since those may be the only copy of writes that were never shipped. Use it for disks that
   // hold nothing of value. See journal/standby.md.
   bool drops_differences = false;
-  // It begins with take_back(). Off, since the disks may be production's by now. Use it once they are not.
+  // The disks count as old ones that it has never seen, also if they were released. Off, since they may be
+  // production's by now. Use it once they are not.
   bool takes_back = false;
 };
 

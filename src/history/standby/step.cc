@@ -2,103 +2,131 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/differences.h"
 #include "history/standby/saving.h"
+#include "history/standby/stored_points.h"
 #include "history/touched_ranges.h"
 
 namespace varve::standby {
 namespace {
 
 constexpr const char* kExtentsFile = "extents";
-constexpr const char* kDoubtsFile = "doubts";
+constexpr size_t kMostMomentsInCopy = 16;
 constexpr Duration kProgressEvery = 30s;
 
-// Hands on all that a restore would write.
-class BatchTarget : public RestoreTarget {
- public:
-  std::function<Task<>(RedoBatch)> use;
-  ExtentSink lay_out;
+bool is_gone(const Error& error) {
+  return error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged;
+}
 
-  void expect(uint64_t /*bytes*/) override {}
-  Task<> reached(Piece /*done*/) override { co_return; }
-
-  Task<> expect_scattered(Extents runs) override {
-    if (lay_out) co_await lay_out(std::move(runs));
-  }
-
-  Task<> write(std::vector<Filled> parts) override {
-    co_await offload(Pool::kCompute, [&] { std::ranges::sort(parts, {}, &Filled::spot); });
-    co_await use({.writes = std::move(parts)});
-  }
-
-  Task<> zero(Extents holes) override {
-    RedoBatch batch;
-    for (const Extent& hole : holes) batch.zeros.emplace_back(hole.volume, Range{hole.offset, hole.length});
-    co_await use(std::move(batch));
-  }
-};
-
-Task<bool> is_blank(StandbyDisk& disk, uint64_t size) {
-  bool is_blank = true;
-  co_await read_data(
-      disk, {0, disk.is_device() ? size : kMaxVolumeSize},
-      [&](uint64_t, Bytes content) -> Task<bool> { co_return is_blank = is_all_zero(content); });
-  co_return is_blank;
+bool has_volume(const Shapes& volumes, VolumeId id, const std::string& name) {
+  return volumes.contains(id) && volumes.at(id).name == name;
 }
 
 class Step {
  public:
-  Step(Folder& folder, StandbyNote& note, Moment& target, OpenDisks& disks, StepLimits& limits, bool drops)
-      : folder_(folder), note_(note), target_(target), disks_(disks), limits_(limits), drops_(drops) {}
+  Step(Folder& folder, StandbyNote& note, Moment& target, Held held, StepInHand& hand, StepLimits& limits,
+       StepConsent consent)
+      : folder_(folder),
+        note_(note),
+        target_(target),
+        held_(std::move(held)),
+        hand_(hand),
+        limits_(limits),
+        consent_(consent) {}
 
-  Task<StepResult> prepare(Held held) {
+  Task<StepResult> run() {
     turn_ = co_await limits_.short_steps.acquire();
     const Timestamp began = runtime().wall_time();
-    extents_ = co_await folder_.state().open(kExtentsFile);
-    const auto file = co_await folder_.state().open(kRedoFile);
-    Redo redo(*file, 0);
-    if (note_.held) co_await open_base(*note_.held);
-    for (const auto& [id, volume] : target_.volumes()) co_await open_disk(id, volume);
+    if (note_.held && !consent_.takes_back) co_await open_base(*note_.held);
+    if (note_.held) co_await find_retired(*note_.held);
+    for (const auto& [id, volume] : volumes_) co_await open_disk(id, volume);
+    if (note_.pending) {  // It is being taken back, and the redo file is about to be another step's.
+      note_.pending.reset();
+      note_.disks.clear();
+      co_await save_note(folder_, note_);
+    }
 
     std::exception_ptr failure;
     try {
-      if (!blank_.empty() || !in_place_.empty()) co_await fill();
-      co_await write_redo(redo);
-      if (redo.length() > 0) co_await file->sync();
-      if (!saving_.empty()) co_await save_old_bytes(redo);
+      co_await prepare();
+      hand_.is_writing = true;
+      turn_ = {};
+      co_await take_room();
     } catch (const Error&) {
       failure = std::current_exception();
     }
-    if (extents_->size() > 0) co_await extents_->resize(0);
+    if (extents_ && extents_->size() > 0) co_await extents_->resize(0);
     if (failure) {
-      co_await file->resize(0);  // Other groups may need the room.
+      co_await drop_redo();  // Other groups may need the room.
+      co_await give_room_back();
       std::rethrow_exception(failure);
     }
-
-    std::map<std::string, DiskStamp> stamps;
-    for (const auto& [id, volume] : target_.volumes()) {
-      stamps[volume.name] = co_await disks_[id]->stamp();
-      if (stamps[volume.name] != found_[id] && !blank_.contains(id) && !in_place_.contains(id))
-        throw Error(ErrorCode::kExists, "{} has changed meanwhile", folder_.path_of(image_name(volume.name)));
-    }
-    for (const auto& [name, stamp] : note_.disks) {
-      if (!stamps.contains(name)) renames_[image_name(name)] = fmt::format("{}.{}.retired", name, suffix_);
-    }
     if (!trusts_a_stamp_) {
-      held.verified = began;
+      held_.verified = began;
       note_.pass.reset();
     }
-    note_ = {.held = std::move(held),
-             .pending = PendingStep{redo.length(), renames_},
-             .disks = stamps,
-             .pass = note_.pass};
+    co_await commit();
     co_return result_;
   }
 
  private:
   const std::string& group() const { return target_.source().group(); }
+
+  Task<> prepare() {
+    extents_ = co_await folder_.state().open(kExtentsFile);
+    co_await keep_room_for_note(folder_, volumes_.size());
+    if (!blank_.empty() || !in_place_.empty()) co_await fill();
+    co_await write_redo();
+    if (redo_->length() > 0) co_await redo_file_->sync();
+    co_await check_devices();
+    if (!saving_.empty()) co_await save_old_bytes();
+    for (const auto& [id, volume] : volumes_) {
+      if (!blank_.contains(id) && !in_place_.contains(id) && co_await disks_[id]->stamp() != found_[id])
+        throw Error(ErrorCode::kExists, "{} has changed meanwhile", folder_.path_of(image_name(volume.name)));
+    }
+  }
+
+  // It changes no byte, but moves the stamps. It also shows that all of the redo can be read.
+  Task<> take_room() {
+    for (const VolumeId id : as_left_) note_.disks[volumes_.at(id).name] = {found_[id].identity};
+    if (!as_left_.empty()) co_await save_note(folder_, note_);
+    for (const auto& [id, volume] : volumes_) {
+      if (volume.size > disks_[id]->size())
+        co_await disks_[id]->reserve(std::vector(1, Range{volume.size - 1, 1}));
+    }
+    uint64_t unreserved = 0;
+    co_await redo_->for_each(volumes_, [&](const RedoBatch& batch) -> Task<> {
+      for (const auto& [id, disk] : disks_) {
+        const std::vector<Range> ranges = batch.written_in(id);
+        if (ranges.empty() || co_await disk->reserve(ranges)) continue;
+        for (const Range& range : ranges) unreserved += range.length;
+        if (unreserved > co_await disk->free_room())
+          throw Error(ErrorCode::kNoSpace, "{} has no room for the step",
+                      folder_.path_of(image_name(volumes_.at(id).name)));
+      }
+    });
+  }
+
+  Task<> give_room_back() {
+    if (!hand_.is_writing) co_return;
+    for (const auto& [id, disk] : disks_) co_await disk->unreserve();
+    for (const VolumeId id : as_left_) {
+      co_await disks_[id]->sync();
+      note_.disks[volumes_.at(id).name] = co_await disks_[id]->stamp();
+    }
+    if (!as_left_.empty()) co_await save_note(folder_, note_);
+  }
+
+  Task<> commit() {
+    if (consent_.takes_back) co_await folder_.end_release();
+    note_ = {.held = held_, .pending = PendingStep{redo_->length(), renames_}, .pass = note_.pass};
+    for (const auto& [id, volume] : volumes_) note_.disks[volume.name] = found_[id];
+    hand_.copying.clear();
+    co_await save_note(folder_, note_);
+    for (const auto& [id, disk] : compared_) co_await disks_[id]->clear_unreadable();
+    co_await finish_step(folder_, note_, std::exchange(disks_, {}));
+  }
 
   Task<> become_long() {
     if (std::exchange(is_long_, true)) co_return;
@@ -112,22 +140,50 @@ class Step {
     if (is_base_lost_) co_return;
     try {
       base_ = co_await Moment::open(target_.source(), {held.time});
-      is_base_lost_ = base_->position() != held.position || base_->volumes() != held.volumes;
+      is_base_lost_ = !is_moment_of(*base_, held);
       if (is_base_lost_) base_ = nullptr;
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kDamaged) throw;
+      if (!is_gone(error)) throw;
       spdlog::info("{}: the disks are compared, since their moment is gone: {}", group(), error.what());
     }
+  }
+
+  // A name may have passed to another volume since.
+  Task<> find_retired(const Held& old) {
+    for (const auto& [id, volume] : old.volumes) {
+      const std::string image = image_name(volume.name);
+      const bool is_named = held_.has_volume(volume.name);
+      if (!folder_.has(image) ||
+          (old.group == held_.group ? has_volume(volumes_, id, volume.name) : is_named))
+        continue;
+      if ((is_named || consent_.takes_back) && co_await is_new_disk(volume.name) && is_named) continue;
+      renames_[image] = fmt::format("{}.{}{}", volume.name, suffix_, kRetiredEnding);
+    }
+  }
+
+  // Whether a disk has been put in the place of the image that can be no copy of it. Throws if it is in use.
+  Task<bool> is_new_disk(const std::string& name) {
+    std::unique_ptr<StandbyDisk> disk;
+    try {
+      disk = co_await folder_.open(image_name(name));
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kExists) throw;
+      co_return false;
+    }
+    if (!note_.disks.contains(name) || (co_await disk->stamp()).identity == note_.disks[name].identity)
+      co_return false;
+    co_return disk->is_device() || co_await is_blank(*disk, {0, kMaxVolumeSize});
   }
 
   // Decides how the volume's disk gets to the target.
   Task<> open_disk(VolumeId id, const VolumeShape& volume) {
     const std::string image = image_name(volume.name);
     const std::string partial = fmt::format("{}/{}.partial", kStateFolder, volume.name);
-    const bool is_new = !folder_.has(image);
+    const bool is_new = !folder_.has(image) || renames_.contains(image);
     std::string user;
     try {
-      disks_[id] = co_await folder_.open(is_new ? partial : image);
+      auto opened = co_await folder_.open(is_new ? partial : image);
+      disks_[id] = std::move(opened);
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kExists || is_new || note_.disks.contains(volume.name)) throw;
       user = error.what();
@@ -138,25 +194,23 @@ class Step {
     disk.require_room(volume.size);
     const DiskStamp stamp = found_[id] = co_await disk.stamp();
 
-    if (!is_new && note_.disks.contains(volume.name)) {
-      if (stamp != note_.disks[volume.name]) co_await require_unchanged(volume.name, disk);
-      if (base_ && base_->volumes().contains(id)) {
-        following_.insert(id);
-        trusts_a_stamp_ = trusts_a_stamp_ || stamp == note_.disks[volume.name];
-        co_return;
-      }
-      co_await become_long();
-      compared_[id] = &disk;
-      if (is_base_lost_ && !drops_) saving_.emplace_back(folder_, id, volume, disk);
-      co_return;
-    }
+    const bool is_known = !is_new && note_.held && !note_.pending &&
+                          has_volume(note_.held->volumes, id, volume.name) &&
+                          note_.disks.contains(volume.name);
+    if (is_known && !consent_.takes_back) co_return co_await follow(id, volume);
+    if (is_known && stamp == note_.disks[volume.name]) as_left_.insert(id);
 
     co_await become_long();
-    const bool is_ours =
-        is_new || (note_.filling.contains(volume.name) && note_.filling[volume.name] == stamp.identity);
-    if (co_await is_blank(disk, volume.size)) {
+    std::vector<Timestamp> moments;
+    if (co_await is_blank(disk, {0, disk.is_device() ? volume.size : kMaxVolumeSize})) {
       blank_.insert(id);
-    } else if (is_ours || drops_) {
+      moments = {held_.time};
+    } else if (!is_new && !consent_.takes_back && co_await is_own_copy(id, volume.name)) {
+      in_place_[id] = &disk;
+      moments = note_.copies[volume.name].moments;
+      if (!moments.empty() && moments.back() != held_.time) moments.push_back(held_.time);
+      if (moments.size() > kMostMomentsInCopy) moments.clear();
+    } else if (is_new || consent_.drops_differences) {
       in_place_[id] = &disk;
     } else {
       spdlog::info("{}: comparing {}, which holds data already", group(), folder_.path_of(image));
@@ -164,28 +218,110 @@ class Step {
       saving_.emplace_back(folder_, id, volume, disk);
       co_return;
     }
-    note_.disks.erase(volume.name);
     if (is_new) renames_[partial] = image;
-    if (!is_new) note_.filling[volume.name] = stamp.identity;
+    if (!is_new) copies_[id] = {std::move(moments)};
+  }
+
+  // For a disk that was left at the note's moment.
+  Task<> follow(VolumeId id, const VolumeShape& volume) {
+    StandbyDisk& disk = *disks_[id];
+    const DiskStamp left = note_.disks[volume.name];
+    if (base_ ? found_[id] != left : !left.allows(found_[id])) co_await require_unchanged(id, volume.name);
+    as_left_.insert(id);
+    if (base_) {
+      following_.insert(id);
+      trusts_a_stamp_ = trusts_a_stamp_ || found_[id] == left;
+    } else {
+      co_await become_long();
+      compared_[id] = &disk;
+    }
+    if (consent_.drops_differences) co_return;
+    const uint64_t old_size = note_.held.value().volumes.at(id).size;
+    if (is_base_lost_ || (!base_ && found_[id] != left)) {
+      saving_.emplace_back(folder_, id, volume, disk);
+    } else if (disk.is_device() && old_size < volume.size) {
+      saving_.emplace_back(folder_, id, volume, disk, old_size);
+    }
+  }
+
+  // Whether the disk has only what a first copy left on it. False if that is unknown. It may have become
+  // production's since, so it throws if another program has written it.
+  Task<bool> is_own_copy(VolumeId id, const std::string& name) {
+    if (!note_.filling.contains(name) || note_.filling[name] != found_[id].identity) co_return false;
+    const UnfinishedCopy copy = note_.copies[name];
+    const bool has_stamp = !copy.changes.empty() && copy.changes != kUncounted;
+    if (has_stamp && copy.changes == found_[id].changes) co_return true;
+
+    StandbyDisk& disk = *disks_[id];
+    const std::string path = folder_.path_of(image_name(name));
+    std::vector<std::unique_ptr<Moment>> moments;
+    try {
+      for (const Timestamp time : copy.moments)
+        moments.push_back(co_await Moment::open(target_.source(), {time}));
+    } catch (const Error& error) {
+      if (!is_gone(error) && error.code() != ErrorCode::kInGap) throw;
+      moments.clear();
+    }
+    const auto has_it = [&](const auto& moment) { return has_volume(moment->volumes(), id, name); };
+    if (moments.empty() || !std::ranges::all_of(moments, has_it)) {
+      if (has_stamp) throw cannot_check(path);
+      co_return false;
+    }
+    spdlog::info("{}: checking {}, whose first copy was cut short", group(), path);
+    const bool was_written = has_stamp && !disk.is_device();  // A reboot too changes a device's stamp.
+    if (was_written || !co_await holds_only_parts_of(disk, id, moments, folder_, limits_))
+      co_await leave_alone(name, "another program has written " + path);
+    co_return true;
+  }
+
+  static Error cannot_check(const std::string& path) {
+    return Error(ErrorCode::kFailed,
+                 "{} may have been written by another program, and its moment is gone from the store, so "
+                 "that cannot be checked. {}",
+                 path, kHowToTakeBack);
   }
 
   // A disk that is not as it was left may have been a splitter's meanwhile. Only its content can tell.
-  Task<> require_unchanged(const std::string& name, StandbyDisk& disk) {
+  Task<> require_unchanged(VolumeId id, const std::string& name) {
+    StandbyDisk& disk = *disks_[id];
     const std::string path = folder_.path_of(image_name(name));
-    if (!base_) {
-      throw Error(ErrorCode::kFailed,
-                  "{} may have been written by another program, and its moment is gone from the store, so "
-                  "that cannot be checked. {}",
-                  path, kHowToTakeBack);
-    }
+    if (!base_) throw cannot_check(path);
     co_await become_long();
     spdlog::info("{}: checking {}, which is not as it was left", group(), path);
-    const auto& [id, volume] =
-        *std::ranges::find(base_->volumes(), name, [](const auto& entry) { return entry.second.name; });
-    bool is_changed = !disk.is_device() && !(co_await disk.read({volume.size, 1})).empty();
-    if (!is_changed)
-      is_changed = !co_await holds(disk, *base_, range_of(id, 0, volume.size), folder_, limits_);
-    if (is_changed) co_await leave_alone(name, "another program has written " + path);
+    const uint64_t size = base_->volumes().at(id).size;
+    const std::vector all{range_of(id, 0, size)};
+    if ((!disk.is_device() && disk.size() > size) || !co_await holds(disk, *base_, all, folder_, limits_))
+      co_await leave_alone(name, "another program has written " + path);
+  }
+
+  // Another machine's writes to a device leave no trace in its stamp, so what a step replaces is read first.
+  Task<> check_devices() {
+    std::erase_if(following_, [this](VolumeId id) { return !disks_[id]->is_device(); });
+    if (following_.empty()) co_return;
+    co_await redo_->for_each(volumes_, [this](const RedoBatch& batch) -> Task<> {
+      for (const VolumeId id : std::set(following_)) co_await check_device(id, batch);
+    });
+  }
+
+  Task<> check_device(VolumeId id, const RedoBatch& batch) {
+    RangeSet replaced;
+    for (const Range& range : batch.written_in(id)) replaced.add(range);
+    for (const auto& [volume, range] : batch.zeros) {
+      if (volume == id) replaced.add(range);
+    }
+    std::vector<SpotRange> parts;
+    for (const Range& range : replaced.parts_in({0, base_->volumes().at(id).size}))
+      parts.push_back(range_of(id, range.offset, range.end()));
+    const VolumeShape& volume = volumes_.at(id);
+    try {
+      if (co_await holds(*disks_[id], *base_, std::move(parts), folder_, limits_)) co_return;
+    } catch (const Error& error) {
+      if (!is_gone(error)) throw;
+      following_.erase(id);  // As for a moment that had expired before the step, nothing is left to go by.
+      co_return;
+    }
+    co_await leave_alone(volume.name,
+                         "another program has written " + folder_.path_of(image_name(volume.name)));
   }
 
   Task<> leave_alone(std::string volume, std::string why) {
@@ -208,10 +344,22 @@ class Step {
 
   // These disks are part of no moment yet, so they need no redo.
   Task<> fill() {
-    co_await save_note(folder_, note_);
     std::set<VolumeId> all = blank_;
     for (const auto& [id, disk] : in_place_) all.insert(id);
-    for (const VolumeId id : all) co_await disks_[id]->resize(target_.volumes().at(id).size);
+    for (const VolumeId id : all) {
+      const std::string& name = volumes_.at(id).name;
+      as_left_.erase(id);
+      if (!renames_.contains(image_name(name))) note_.disks.erase(name);
+    }
+    if (consent_.takes_back && !copies_.empty()) co_await folder_.end_release();
+    for (const auto& [id, copy] : copies_) {
+      const std::string& name = volumes_.at(id).name;
+      note_.filling[name] = found_[id].identity;
+      note_.copies[name] = copy;
+    }
+    co_await save_note(folder_, note_);
+    for (const auto& [id, copy] : copies_) hand_.copying[id] = volumes_.at(id).name;
+    for (const VolumeId id : all) co_await disks_[id]->resize(volumes_.at(id).size);
     BatchTarget direct;
     direct.use = [this](RedoBatch batch) -> Task<> {
       std::erase_if(batch.zeros, [this](const auto& zeros) { return blank_.contains(zeros.first); });
@@ -222,37 +370,55 @@ class Step {
     };
     const auto list = [this](ExtentSink sink) -> Task<> {
       co_await find_differing(target_, in_place_, folder_.state(), std::move(sink));
+      for (const auto& [id, disk] : in_place_) co_await disks_[id]->clear_unreadable();
     };
     const RestoreOptions how{.volumes = blank_, .list_parts = list};
     result_.moved_bytes += co_await fetch(target_, direct, how);
     for (const VolumeId id : all) co_await disks_[id]->sync();
   }
 
-  Task<> write_redo(Redo& redo) {
+  Task<> begin_redo() {
+    redo_file_ = co_await folder_.state().open(kRedoFile);
+    redo_ = std::make_unique<Redo>(*redo_file_, 0);
+  }
+
+  // A write that was cancelled may still land, so the file is not used again.
+  Task<> drop_redo() {
+    if (!redo_file_) co_return;
+    redo_ = nullptr;
+    const std::unique_ptr<File> file = std::move(redo_file_);
+    co_await folder_.state().remove(kRedoFile);
+    co_await file->resize(0);
+  }
+
+  Task<> write_redo() {
+    co_await begin_redo();
     BatchTarget later;
-    later.use = [&](RedoBatch batch) { return redo.append(std::move(batch)); };
+    later.use = [this](RedoBatch batch) { return redo_->append(std::move(batch)); };
     for (const VolumeId id : following_) {  // A device may hold anything beyond the volume's end.
-      const Range added = Range::between(base_->volumes().at(id).size, target_.volumes().at(id).size);
+      const Range added = Range::between(base_->volumes().at(id).size, volumes_.at(id).size);
       RedoBatch batch;
       batch.zeros.emplace_back(id, added);
-      if (!added.empty()) co_await redo.append(std::move(batch));
+      if (!added.empty() && disks_[id]->is_device()) co_await redo_->append(std::move(batch));
     }
-    const auto list = [this](ExtentSink sink) -> Task<> {
+    bool has_listed = following_.empty();
+    const auto list = [&](ExtentSink sink) -> Task<> {
       if (!following_.empty()) co_await list_changes(sink);
+      has_listed = true;
       if (!compared_.empty()) co_await find_differing(target_, compared_, folder_.state(), sink);
     };
     try {
       result_.moved_bytes += co_await fetch(target_, later, {.list_parts = list});
       co_return;
     } catch (const Error& error) {
-      const bool is_gone = error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged;
-      if (!is_gone || following_.empty()) throw;
+      if (!is_gone(error) || has_listed) throw;
       spdlog::info("{}: the disks are compared, since the changes cannot be listed: {}", group(),
                    error.what());
     }
     for (const VolumeId id : std::exchange(following_, {})) compared_[id] = disks_[id].get();
     co_await become_long();
-    redo.clear();
+    co_await drop_redo();
+    co_await begin_redo();
     result_.moved_bytes += co_await fetch(target_, later, {.list_parts = list});
   }
 
@@ -270,19 +436,26 @@ class Step {
       Extents wanted;
       for (const Extent& cell : is_forward ? cells.newer : cells.older) {
         if (!following_.contains(cell.volume)) continue;
-        const SpotRange whole = range_of(cell.volume, 0, target_.volumes().at(cell.volume).size);
+        const SpotRange whole = range_of(cell.volume, 0, volumes_.at(cell.volume).size);
         if (cell.range().overlaps(whole)) wanted.push_back(cell.cut_to(whole));
       }
       co_await sink(std::move(wanted));
     }
-    following_.clear();
   }
 
-  Task<> save_old_bytes(const Redo& redo) {
+  Task<> save_old_bytes() {
     for (SavedBytes& saved : saving_) co_await saved.begin();
-    co_await redo.for_each(target_.volumes(), [this](const RedoBatch& batch) -> Task<> {
+    co_await redo_->for_each(volumes_, [this](const RedoBatch& batch) -> Task<> {
       for (SavedBytes& saved : saving_) co_await saved.add(batch);
     });
+    for (const auto& [id, disk] : compared_) {
+      const std::string& name = volumes_.at(id).name;
+      // The error may pass, and history has what an old disk holds only if the standby wrote that.
+      if (disk->unreadable().empty() || consent_.takes_back || (note_.held && note_.held->has_volume(name)))
+        continue;
+      throw Error(ErrorCode::kFailed, "{} cannot be read at offset {}, so not all of it can be saved. {}",
+                  folder_.path_of(image_name(name)), disk->unreadable().front().offset, kHowToTakeBack);
+    }
     for (SavedBytes& saved : saving_) {
       for (const auto& [from, to] : co_await saved.finish(suffix_)) {
         renames_[from] = to;
@@ -294,12 +467,17 @@ class Step {
   Folder& folder_;
   StandbyNote& note_;
   Moment& target_;
-  OpenDisks& disks_;
+  Held held_;
+  const Shapes& volumes_ = held_.volumes;
+  StepInHand& hand_;
+  OpenDisks& disks_ = hand_.disks;
   StepLimits& limits_;
-  bool drops_;
+  StepConsent consent_;
   Semaphore::Permit turn_;
   bool is_long_ = false;
   std::unique_ptr<File> extents_;
+  std::unique_ptr<File> redo_file_;
+  std::unique_ptr<Redo> redo_;
   std::unique_ptr<Moment> base_;  // What the disks hold, if the store still has that.
   bool is_base_lost_ = false;
   bool trusts_a_stamp_ = false;  // Otherwise it reads or writes all of every disk.
@@ -307,10 +485,12 @@ class Step {
   // Each volume is in one of these four. The first two are written at once, and the others through the redo.
   std::set<VolumeId> blank_;
   ComparedDisks in_place_;
-  std::set<VolumeId> following_;  // They hold the base, and their changes have yet to be listed.
+  std::set<VolumeId> following_;  // They hold the base.
   ComparedDisks compared_;
 
   std::map<VolumeId, DiskStamp> found_;
+  std::set<VolumeId> as_left_;  // They hold the note's moment.
+  std::map<VolumeId, UnfinishedCopy> copies_;
   std::list<SavedBytes> saving_;
   std::map<std::string, std::string> renames_;
   // The same position may be reached twice.
@@ -320,40 +500,24 @@ class Step {
 
 }  // namespace
 
-Task<bool> holds(StandbyDisk& disk, Moment& moment, SpotRange part, Folder& folder, StepLimits& limits) {
-  bool differs = false;
-  BatchTarget check;
-  const Promise<uint64_t> found;
-  check.use = [&](RedoBatch batch) -> Task<> {
-    differs = differs || !batch.zeros.empty();
-    for (const auto& [spot, content] : batch.writes) {
-      if (!differs && co_await disk.read({spot.offset, content.size()}) != content) differs = true;
+Task<StepResult> take_step(Folder& folder, StandbyNote& note, Moment& target, Held held, StepInHand& hand,
+                           StepLimits& limits, StepConsent consent) {
+  Step step(folder, note, target, std::move(held), hand, limits, consent);
+  co_return co_await step.run();
+}
+
+Task<> put_down(Folder& folder, StepInHand hand) {
+  if (hand.copying.empty()) co_return;
+  try {
+    StandbyNote note = co_await load_note(folder);
+    for (const auto& [id, name] : hand.copying) {
+      co_await hand.disks.at(id)->sync();
+      note.copies[name].changes = (co_await hand.disks.at(id)->stamp()).changes;
     }
-    if (differs) found.set(0);
-  };
-  const ComparedDisks compared{{part.from.volume, &disk}};
-  const auto list = [&](ExtentSink sink) -> Task<> {
-    co_await find_differing(moment, compared, folder.state(), std::move(sink), part);
-  };
-  const RestoreOptions how{.list_parts = list,
-                           .batch_bytes = limits.batch_bytes,
-                           .batches_in_flight = StepLimits::kBatches,
-                           .place = QueuePlace{&limits.fetches}};
-  const auto scratch = co_await folder.state().open(kDoubtsFile);
-  co_await folder.state().remove(kDoubtsFile);
-  co_await race(restore(moment, check, *scratch, how), found.get());
-  co_return !differs;
-}
-
-bool is_lost(const Held& held, const GroupState& state) {
-  return held.time > state.time || held.time < state.first_point.value_or(Timestamp{}) ||
-         find_outage(state.gaps, held.time) != nullptr;
-}
-
-Task<StepResult> prepare_step(Folder& folder, StandbyNote& note, Moment& target, Held held, OpenDisks& disks,
-                              StepLimits& limits, bool drops_differences) {
-  Step step(folder, note, target, disks, limits, drops_differences);
-  co_return co_await step.prepare(std::move(held));
+    co_await save_note(folder, note);
+  } catch (const Error& error) {
+    spdlog::info("a first copy will be checked before it goes on: {}", error.what());
+  }
 }
 
 }  // namespace varve::standby

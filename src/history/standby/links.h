@@ -1,0 +1,15 @@
+// `varve standby --onto`: an image that is a link to a device, or to a file elsewhere.
+#pragma once
+
+#include <filesystem>
+
+#include "stored/format/group_state.h"
+
+namespace varve::standby {
+
+// `folder` is DIR/GROUP, and `disk` is absolute. The option may stay on a service's command line for good, so
+// it does nothing for a disk that the volume has or had.
+void link_disk(const std::filesystem::path& folder, const std::string& volume,
+               const std::filesystem::path& disk, const GroupState& newest);
+
+}  // namespace varve::standby

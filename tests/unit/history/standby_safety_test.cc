@@ -1,0 +1,285 @@
+// A standby destroys nothing that exists nowhere else, and a step that fails leaves the moment before it.
+#include "history/standby/stored_points.h"
+#include "node/collect/jobs.h"
+#include "protocol/ship_messages.h"
+#include "standby_sites.h"
+#include "stored/catalogue/layout.h"
+
+namespace varve {
+namespace {
+
+using namespace standby_sites;
+using State = standby::GroupStatus::State;
+using testing::HasSubstr;
+
+const standby::Options kSmallBatches{.memory = 8 * kMiB};
+
+Bytes zeros(size_t length) { return Bytes(std::vector<uint8_t>(length)); }
+
+Task<> interrupt_first_copy(Sites& sites, bool is_clean) {
+  co_await sites.with_service(kSmallBatches, [&](standby::Service& service) -> Task<> {
+    if (is_clean) {
+      sites.folder.room = kVolume / 4;
+      co_await service.catch_up();
+      sites.folder.room = UINT64_MAX;
+      co_return;
+    }
+    service.start();
+    for (int writes = 0; writes < 3; ++writes) co_await sites.folder.changed.wait();
+  });
+  co_await sleep_for(1s);
+  EXPECT_FALSE(co_await sites.folder.finish());
+}
+
+void for_each_interruption(const std::function<Task<>(Sites&, bool is_clean)>& body) {
+  for (const bool is_device : {false, true}) {
+    for (const bool is_clean : {false, true}) {
+      const auto run = [&](Estate& estate) -> Task<> {
+        Sites sites(estate);
+        co_await sites.begin();
+        co_await sites.folder.put("v.img", zeros(kVolume), is_device);
+        co_await interrupt_first_copy(sites, is_clean);
+        co_await body(sites, is_clean);
+      };
+      simulate(run, {}, 1);
+    }
+  }
+}
+
+TEST(StandbySafety, LeavesADiskThatWasUsedAfterItsFirstCopyWasCutShort) {
+  for_each_interruption([](Sites& sites, bool) -> Task<> {
+    const Bytes used = with_text(sites.host.primary->content(), kMiB, "production's");
+    co_await sites.folder.put("v.img", used);
+    const std::string refusal = co_await sites.refusal();
+    EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+    EXPECT_TRUE(co_await sites.holds(used));
+  });
+}
+
+TEST(StandbySafety, GoesOnWithItsOwnFirstCopyOfSeveralMoments) {
+  for_each_interruption([](Sites& sites, bool is_clean) -> Task<> {
+    co_await sites.write_pages(100);
+    co_await interrupt_first_copy(sites, !is_clean);
+    co_await sites.write_pages(10);
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_LT(status.sum.moved_bytes, kVolume);
+    EXPECT_TRUE(status.sum.saved.empty());
+  });
+}
+
+TEST(StandbySafety, GoesBackOnlyWhenItIsTold) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const Bytes ancient = sites.host.primary->content();
+    const CreateBookmarkRequest pin{.name = "ancient", .pinned = true, .token = 1};
+    co_await estate.admin.call_leader("g", pin, 30s);
+    co_await sleep_for(10min);
+    co_await sites.write_pages(3);
+    const Bytes good = sites.host.primary->content();
+    const Timestamp time = (co_await sites.catch_up()).held.value().time;
+    EXPECT_EQ((co_await sites.catch_up({.delay = 5min})).state, State::kFollowing);
+    EXPECT_TRUE(co_await sites.holds(good));
+
+    co_await estate.set_policy({.keep_all = 1s, .keep = {}});
+    for (bool is_kept = true; is_kept;) {
+      co_await sites.write_pages(1);
+      co_await sleep_for(20s);
+      co_await await_job(estate.admin, CollectRequest{}, 15s);
+      TestReader reader(estate, false);
+      is_kept = co_await failure_of(reader.open(Resolved{time})) != ErrorCode::kNotRetained;
+    }
+    const Duration delay = runtime().wall_time() - time + 1min;
+    EXPECT_EQ((co_await sites.catch_up({.delay = delay})).held.value().time, time);
+    EXPECT_TRUE(co_await sites.holds(good));
+    const standby::Options told{.at = Point(std::string("ancient"))};
+    co_await sites.catch_up(told);
+    EXPECT_TRUE(co_await sites.holds(ancient));
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, SeesThatAnAdoptedBucketHasGoneBack) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    TestReader reader(estate, false);
+    Catalogue adopted = co_await find_catalogue(reader.archive.bucket, "g");
+    adopted.sequence = kEraLength;
+    adopted.state.lose_history(adopted.state.time);
+    co_await sleep_for(2min);
+    co_await estate.ship();
+    const standby::Held idle = (co_await sites.catch_up()).held.value();
+    EXPECT_FALSE(co_await standby::has_gone_back(reader.archive, adopted, idle));
+    co_await sites.write_pages(1);
+    const standby::Held later = (co_await sites.catch_up()).held.value();
+    EXPECT_TRUE(co_await standby::has_gone_back(reader.archive, adopted, later));
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, BeginsNoStepThatLacksRoom) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const Timestamp time = (co_await sites.catch_up()).held.value().time;
+    const Bytes before = sites.host.primary->content();
+    co_await sites.write_pages(20);
+    sites.folder.room = 40 * kKiB;
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_EQ(status.trouble.value().code(), ErrorCode::kNoSpace);
+    EXPECT_TRUE(co_await sites.holds(before));
+    EXPECT_EQ(sites.folder.room, 40 * kKiB);
+    EXPECT_EQ((co_await sites.folder.finish()).value().time, time);
+
+    sites.folder.room = kMiB;
+    const uint64_t read = sites.folder.image_bytes_read;
+    co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_EQ(sites.folder.image_bytes_read, read) << "the failure left a stamp that is not the disk's";
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, KeepsItsMomentAndItsReleaseIfTakingBackFails) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const std::optional<standby::Held> held = (co_await sites.catch_up()).held;
+    co_await sites.write_pages(20);
+    sites.folder.is_released = true;
+    const standby::Options mistyped{.at = Point(std::string("typo")), .takes_back = true};
+    const standby::Options plain{.takes_back = true};
+    sites.folder.room = 0;
+    for (const standby::Options& options : {mistyped, plain}) {
+      EXPECT_EQ((co_await sites.catch_up(options)).state, State::kFailing);
+      EXPECT_TRUE(co_await sites.folder.finish() == held);
+      EXPECT_TRUE(sites.folder.is_released);
+    }
+    sites.folder.room = UINT64_MAX;
+    co_await sites.catch_up(plain);
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_FALSE(sites.folder.is_released);
+  };
+  simulate(body, {}, 1);
+}
+
+Task<> retire(Estate& estate, TestHost& host) {
+  co_await host.stop();
+  const ReassignVolumeRequest request{.volume = host.volume_name};
+  co_await estate.admin.call_leader("g", request, 30s);
+}
+
+TEST(StandbySafety, KeepsARetiredImageWhoseNameIsUsedAgainThroughAKill) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Sites sites(estate);
+        co_await sites.begin();
+        TestHost old(estate, 4 * kKiB, "old");
+        TestHost next(estate, 4 * kKiB, "next");
+        for (TestHost* host : {&old, &next}) {
+          host->volume_name = "logs";
+          host->primary->tamper(make_write(0, unique_bytes(estate.world, 4 * kKiB)));
+        }
+        co_await old.protect();
+        co_await estate.ship();
+        co_await sites.catch_up();
+        co_await retire(estate, old);
+        co_await next.protect();
+        co_await sites.write_pages(2);
+        const Bytes before = co_await sites.folder.content("v.img");
+        co_await sites.with_service({}, [&](standby::Service& service) -> Task<> {
+          service.start();
+          while (sites.folder.names().size() < 3 || sites.folder.names().front().starts_with('.'))
+            co_await sites.folder.changed.wait();
+        });
+        EXPECT_TRUE(co_await sites.holds(before)) << "it was not killed between the renames and the writes";
+        EXPECT_TRUE(co_await sites.folder.finish());
+        const std::string retired = sites.folder.names().front();
+        EXPECT_THAT(retired, testing::EndsWith(".retired"));
+        EXPECT_TRUE(co_await sites.folder.content(retired) == old.primary->content());
+        EXPECT_TRUE(co_await sites.folder.content("logs.img") == next.primary->content());
+      },
+      {}, 1);
+}
+
+TEST(StandbySafety, FollowsTheOtherVolumesWhileAnAddedOneIsFirstCopied) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    TestHost added(estate, 8 * kMiB, "other");
+    added.volume_name = "added";
+    added.primary->tamper(make_write(0, estate.noise(8 * kMiB)));
+    added.options.copy_rate = 50 * kKiB;
+    co_await added.start();
+    for (int step = 0; step < 2; ++step) {
+      co_await sites.host.scribble(3);
+      co_await sleep_for(40s);
+      const standby::Held held = (co_await sites.catch_up()).held.value();
+      EXPECT_TRUE(co_await sites.is_current());
+      EXPECT_THAT(held.warnings, testing::Contains(HasSubstr("lacks the volume added")));
+      EXPECT_THAT(sites.folder.names(), testing::ElementsAre("v.img"));
+    }
+    co_await sleep_for(2min);
+    co_await estate.wait_until_protected();
+    co_await estate.ship();
+    EXPECT_TRUE((co_await sites.catch_up()).held.value().warnings.empty());
+    EXPECT_TRUE(co_await sites.folder.content("added.img") == added.primary->content());
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, MendsAPageThatCannotBeRead) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.host.make(make_write(kMiB + 100, unique_bytes(estate.world, 200)));
+    co_await estate.ship();
+    co_await sites.catch_up();
+    sites.folder.spoil("v.img", kMiB);
+    for (const uint64_t rotten : {1, 0}) {
+      const standby::GroupStatus status = co_await sites.catch_up({.verify_within = 0s});
+      EXPECT_EQ(status.state, State::kFollowing);
+      EXPECT_EQ(status.sum.rotten_disks, rotten);
+    }
+    EXPECT_TRUE(co_await sites.is_current());
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, DoesNotStepOverAnotherMachinesWriteToADevice) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.folder.put("v.img", zeros(kVolume), true);
+    co_await sites.catch_up();
+    const Bytes used = with_text(sites.host.primary->content(), kMiB + 9, "mine");
+    co_await sites.folder.change_unseen("v.img", 0, used);
+    co_await sites.host.make(make_write(kMiB, unique_bytes(estate.world, 4 * kKiB)));
+    co_await estate.ship();
+    const std::string refusal = co_await sites.refusal();
+    EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+    EXPECT_TRUE(co_await sites.holds(used));
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, SavesWhatADeviceHadBeyondTheEndOfAVolumeThatGrows) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const Bytes old = with_text(sites.host.primary->content(), kVolume, std::string(8 * kKiB, 'x'));
+    co_await sites.folder.put("v.img", old, true);
+    co_await sites.catch_up();
+    co_await estate.order({.kind = OrderKind::kResize, .size = old.size()});
+    co_await estate.ship();
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_TRUE(co_await sites.with_saved(status) == old);
+  };
+  simulate(body, {}, 1);
+}
+
+}  // namespace
+}  // namespace varve
