@@ -77,8 +77,27 @@ std::string outcome_of(const AdoptReport& report) {
       "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"
       "held back. These restore the newest points:";
   for (const AdoptedGroup& group : report.groups) {
-    if (group.newest_point)
-      text += fmt::format("\n  varve restore {0}@{1} --to {0}", group.name, format_time(*group.newest_point));
+    if (!group.newest_point) continue;
+    text += fmt::format("\n  varve restore {0}@{1} --to {0}", group.name, format_time(*group.newest_point));
+    for (const auto& [volume, host] : group.hosts) {
+      if (!group.unfinished.empty() && std::ranges::count(group.unfinished, volume) == 0)
+        text += " --volume " + volume;
+    }
+  }
+  for (const AdoptedGroup& group : report.groups) {
+    for (const std::string& volume : group.unfinished) {
+      text += fmt::format(
+          "\nThe first copy of {0}/{1} had not ended, so no point has it. Unless its disk has survived, run\n"
+          "  varve volume retire {0}/{1}",
+          group.name, volume);
+    }
+    if (group.rolling_back_to) {
+      text += fmt::format(
+          "\nA rollback of {0} had not ended, and it is not served until that has. Once its splitters run, "
+          "run\n"
+          "  varve rollback {0}@position:{1}",
+          group.name, group.rolling_back_to->value);
+    }
   }
   return text;
 }
@@ -104,8 +123,11 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
   Json groups = Json::array();
   for (const AdoptedGroup& group : report.groups) {
-    groups.push_back(
-        {{"name", group.name}, {"newest_point", time_or_null(group.newest_point)}, {"hosts", group.hosts}});
+    groups.push_back({{"name", group.name},
+                      {"newest_point", time_or_null(group.newest_point)},
+                      {"hosts", group.hosts},
+                      {"unfinished_volumes", group.unfinished},
+                      {"rolling_back", group.rolling_back_to.has_value()}});
   }
   invocation.print({{"adopted", true},
                     {"started_over", report.found == Found::kEmpty},

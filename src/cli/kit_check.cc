@@ -1,6 +1,7 @@
 #include "cli/kit_check.h"
 
 #include "base/util/units.h"
+#include "cli/stored_data.h"
 #include "config/enrolment.h"
 #include "stored/catalogue/layout.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr const char* kSubject = "recovery kit";
 constexpr Duration kStorePatience = 5s;
+constexpr size_t kGroupsTried = 4;
+constexpr size_t kPacksTried = 4;
 
 // An empty prefix, another cluster's bucket and an old copy of this one's all lack the newest point.
 // Returns whether the cluster could say what it has shipped.
@@ -22,6 +25,24 @@ Task<bool> require_newest_point(const Bucket& bucket, const ClusterReport& clust
     co_return true;
   throw Error(ErrorCode::kFailed, "the bucket that {} names lacks {}@{}, which this cluster has shipped",
               file, newest->group.name, format_time(*shipped_until(*newest)));
+}
+
+// Keys may be allowed to read only part of a bucket, and a copy may have been made of only part.
+Task<> require_some_data(Bucket bucket) {
+  const std::vector<std::string> groups = co_await find_group_names(bucket);
+  Archive archive(bucket, 64 * kMiB);
+  size_t tried = 0;
+  co_await parallel_for(groups.size(), kGroupsTried, [&](size_t index) -> Task<> {
+    if (tried >= kGroupsTried) co_return;
+    const std::optional<Catalogue> newest = co_await find_any_catalogue(bucket, groups[index]);
+    const auto time = newest && !newest->deleted ? newest_point(newest->state) : std::nullopt;
+    if (!newest || !time) co_return;
+    ++tried;
+    Source source(archive, groups[index]);
+    source.begin_with(*newest);
+    const auto moment = co_await Moment::open(source, {*time});
+    co_await require_packs(*moment, moment->volumes(), kPacksTried);
+  });
 }
 
 Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path file,
@@ -53,6 +74,7 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
   co_await bucket.store.list(roster_series(bucket).folder());
   bool is_compared = false;
   if (cluster) is_compared = co_await require_newest_point(bucket, *cluster, file.string());
+  if (has_history) co_await require_some_data(bucket);
   if (!is_compared && !invocation.config().nodes.empty()) {
     doctor.note({if_unproven, kSubject,
                  file.string() + " reads a bucket, but the cluster has not said what it has shipped",

@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -6,15 +5,18 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include "base/io/descriptor.h"
 #include "base/runtime/child.h"
+#include "base/runtime/offload.h"
 #include "base/util/defer.h"
 #include "base/util/units.h"
+#include "cli/recovery_application.h"
 #include "cli/recovery_checks.h"
-#include "cli/recovery_plan.h"
+#include "cli/recovery_disks.h"
+#include "cli/recovery_report.h"
 #include "cli/scratch.h"
-#include "config/text.h"
+#include "cli/stored_data.h"
 #include "history/standby/local_folder.h"
+#include "history/standby/stored_points.h"
 #include "host/nbd/served.h"
 
 namespace varve::cli {
@@ -27,6 +29,7 @@ constexpr Duration kPause = 200ms;
 constexpr Duration kCatchUpPatience = 30s;
 constexpr Duration kCatchUpPause = 1s;
 constexpr Duration kSplitterPatience = 10min;
+constexpr size_t kLongestVariable = 127 * kKiB;  // The kernel runs no program with a longer one.
 
 struct Options {
   std::string plan;
@@ -37,18 +40,17 @@ struct Options {
 };
 
 struct Member {
-  const PlannedGroup* planned = nullptr;
-  std::unique_ptr<Source> source;
+  const PlannedGroup& planned;
+  GroupOutcome& outcome;
+  bool is_passed_over = false;  // It comes before the group of --resume.
+  std::unique_ptr<standby::StoredPoints> points;
   std::unique_ptr<Moment> moment;
   std::unique_ptr<nbd::Served> served;  // In a test.
-  std::optional<standby::Held> held;
+  std::unique_ptr<Application> application;
+  bool is_chosen = false;            // Its disks begin from `outcome.held`, and do not go on as they are.
   std::string from;                  // The point for `protect --from`,
-  std::vector<std::string> claimed;  // of this GROUP or each GROUP/VOLUME. Other disks go on as they are.
+  std::vector<std::string> claimed;  // of this GROUP or each GROUP/VOLUME.
   bool holds_its_point = false;      // By the cluster's word, as its application started.
-  std::string result = "not started";
-  std::optional<Duration> started;  // These count from the command's start.
-  std::optional<Duration> healthy;
-  std::optional<Duration> checked;
 };
 
 bool accepts_connections(const fs::path& path) {
@@ -60,32 +62,15 @@ bool accepts_connections(const fs::path& path) {
   return ::connect(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-// It only chooses the splitter's options. That judges the disk, and reports one that cannot be opened.
-bool begins_with_data(const fs::path& path) {
-  constexpr uint64_t kMostLookedAt = 256 * kMiB;
-  try {
-    const Descriptor disk(path, O_RDONLY | O_NONBLOCK);
-    const auto start = static_cast<uint64_t>(std::max<off_t>(::lseek(disk.number(), 0, SEEK_DATA), 0));
-    const uint64_t end = std::min(disk.size(), start + kMostLookedAt);
-    for (uint64_t at = start; at < end; at += kMiB) {
-      if (!is_all_zero(disk.read(at, std::min(kMiB, end - at)))) return true;
-    }
-    return false;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 class Recovery {
  public:
   Recovery(Invocation& invocation, const Options& options, const RecoveryPlan& plan, Archive& archive,
-           fs::path report)
-      : invocation_(invocation),
-        options_(options),
-        plan_(plan),
-        archive_(archive),
-        report_(std::move(report)) {
-    for (const PlannedGroup& group : plan.groups) members_.push_back({&group});
+           RecoveryReport& report)
+      : invocation_(invocation), options_(options), plan_(plan), archive_(archive), report_(report) {
+    for (bool is_passed_over = !options.resume.empty(); const PlannedGroup& group : plan.groups) {
+      is_passed_over = is_passed_over && group.name != options.resume;
+      members_.push_back({group, report.groups.at(members_.size()), is_passed_over});
+    }
   }
 
   Task<> run() {
@@ -93,28 +78,17 @@ class Recovery {
       co_await invocation_.loop().stop_requested();
       throw Error(ErrorCode::kFailed, "it was interrupted");
     };
-    co_await note_failure(race(bring_up(), interrupted()));
+    co_await report_.note_failure(race(bring_up(), interrupted()));
     for (size_t left = options_.test ? members_.size() : 0; left > 0; --left)
-      co_await note_failure(take_down(members_[left - 1]));
-    if (failure_ && !options_.test) tell_of_released(*failure_);
-    write_report();
-    if (failure_) throw Error(*failure_);
+      co_await report_.note_failure(take_down(members_[left - 1]));
+    if (report_.failure && !options_.test) tell_of_released(*report_.failure);
   }
 
  private:
-  Task<> note_failure(Task<> work) {
-    try {
-      co_await work;
-    } catch (const Error& error) {
-      if (failure_) spdlog::error("{}", error.what());
-      if (!failure_) failure_ = error;
-    }
-  }
-
   void tell_of_released(Error& failure) const {
     std::vector<std::string> groups;
     for (const Member& member : members_) {
-      if (is_released(member)) groups.push_back(member.planned->name);
+      if (is_released(member)) groups.push_back(member.planned.name);
     }
     if (groups.empty()) return;
     failure =
@@ -130,83 +104,254 @@ class Recovery {
   }
 
   Task<> bring_up() {
-    if (options_.test) {
-      co_await serve_copies();
-    } else if (options_.resume.empty()) {
+    if (options_.resume.empty()) {
       co_await for_each_member(&Recovery::check_ready);  // Of all of them, before the first is released.
-      if (!plan_.standby.empty()) co_await for_each_member(&Recovery::release);
-      co_await start_splitter();
-    } else {
-      co_await for_each_member(&Recovery::open_named_point);
+      const auto [words, how] = splitter_command();
+      if (options_.test) {
+        co_await serve_copies();
+      } else {
+        if (!plan_.standby.empty()) co_await for_each_member(&Recovery::release);
+        co_await start_splitter(words, how);
+      }
     }
-    serving_ = now() - began_;
-    for (Member& member : members_) co_await start(member);
+    report_.serving = report_.elapsed();
+    for (Member& member : members_) {
+      member.application =
+          std::make_unique<Application>(member.planned, socket_, report_.folder, options_.test);
+      if (!member.is_passed_over) co_await start(member);
+    }
     if (!options_.test) co_await for_each_member(&Recovery::await_verdict);
-  }
-
-  Task<> open_named_point(Member& member) {
-    if (const std::optional<Point>& point = member.planned->point) co_await open(member, *point);
   }
 
   Task<> open(Member& member, Point point) {
     member.moment.reset();
-    member.source = std::make_unique<Source>(archive_, member.planned->name);
-    member.source->give_up(options_.reading.given_up);
-    member.moment = co_await open_moment(*member.source, point, {});
-    const Moment& moment = *member.moment;
-    const Caveats caveats = caveats_of(*member.source, point, moment.mark().time);
-    member.held = {.time = moment.mark().time,
-                   .position = moment.position(),
-                   .volumes = moment.volumes(),
-                   .is_unproven = caveats.is_unproven,
-                   .warnings = caveats.warnings};
-    if (plan_.standby.empty() &&
-        choose_volumes(moment, names_in(member.planned->disks)).size() < moment.volumes().size())
-      throw Error(ErrorCode::kUsage, "the plan lacks a disk for some volume of {}", member.planned->name);
+    Catalogue newest = co_await find_catalogue(archive_.bucket, member.planned.name);
+    member.points =
+        std::make_unique<standby::StoredPoints>(archive_, std::move(newest), options_.reading.given_up);
+    member.moment = co_await open_moment(member.points->source(), point, {});
+    member.outcome.held = member.points->describe(*member.moment, point);
   }
 
-  standby::Held held_by_standby(const Member& member) const {
-    const standby::Finding found = inspect(member);
-    if (!found.held) {
-      throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}: {}. Run it with --once",
-                  plan_.standby.string(), member.planned->name, found.why_none);
-    }
-    return *found.held;
+  standby::LocalFolder folder_of(const Member& member) const {
+    return standby::LocalFolder(plan_.standby / member.planned.name);
   }
 
-  standby::Finding inspect(const Member& member) const {
-    return standby::LocalFolder(plan_.standby / member.planned->name).inspect();
+  bool is_released(const Member& member) const {
+    return !plan_.standby.empty() && folder_of(member).is_released();
   }
 
   VolumePaths disks_of(const Member& member) const {
-    const std::string& group = member.planned->name;
-    VolumePaths disks = member.planned->disks;
+    const std::string& group = member.planned.name;
+    VolumePaths disks = member.planned.disks;
     if (plan_.standby.empty()) return disks;
-    for (const auto& [id, volume] : inspect(member).volumes) {
+    for (const auto& [id, volume] : folder_of(member).inspect().volumes) {
       if (!disks.emplace(volume.name, plan_.standby / group / standby::image_name(volume.name)).second)
         throw Error(ErrorCode::kUsage, "the standby has {}/{}: take it out of `disks`", group, volume.name);
     }
     return disks;
   }
 
-  bool is_released(const Member& member) const {
-    return !plan_.standby.empty() && standby::LocalFolder(plan_.standby / member.planned->name).is_released();
+  // A test has no cluster, so it goes by what one would find on adopting the bucket.
+  Task<std::vector<VolumeView>> look_up_volumes(const Member& member) const {
+    const std::string& group = member.planned.name;
+    const std::vector<std::string> names = names_in(disks_of(member));
+    if (!options_.test) co_return co_await require_all(invocation_.cluster(), group, names);
+    co_return require_all_in((co_await find_catalogue(archive_.bucket, group)).state, group, names);
   }
 
-  Task<> open_copy(Member& member) {
-    const PlannedGroup& group = *member.planned;
+  // All that can be known before anything changes. A test and the real run both go through it.
+  Task<> check_ready(Member& member) {
+    const PlannedGroup& group = member.planned;
+    if (!options_.test) co_await require_adopted(invocation_.cluster(), group.name);
+    std::set<std::string> empty;
+    if (plan_.standby.empty()) {
+      for (const auto& [volume, disk] : group.disks) {
+        if (!co_await offload(Pool::kBlocking, std::bind_front(begins_with_data, disk))) empty.insert(volume);
+      }
+      member.is_chosen = !empty.empty();
+    } else {
+      const standby::Finding found = folder_of(member).inspect();
+      member.is_chosen = found.held || found.volumes.empty() || !is_released(member);
+    }
+    if (options_.test) require_unused(member, empty);
+    if (!options_.test) co_await require_idle(invocation_.cluster(), group.name, names_in(disks_of(member)));
+    if (member.is_chosen) co_await choose_moment(member);
+    const std::vector<VolumeView> views = co_await look_up_volumes(member);
+    if (member.is_chosen) co_await claim_disks(member, views, empty);
+  }
+
+  // The real run would take such disks as they are, and no copy from the store can stand for that.
+  void require_unused(const Member& member, const std::set<std::string>& empty) const {
+    const PlannedGroup& group = member.planned;
     if (is_released(member))
       throw Error(ErrorCode::kFailed, "the standby's disks of {} are released, so it does not follow",
                   group.name);
-    Point point = Latest{};
-    if (!plan_.standby.empty()) point = Resolved{held_by_standby(member).time};
-    co_await open(member, group.point.value_or(point));
-    const fs::path folder = scratch_.path() / group.name;
+    for (const auto& [volume, disk] : group.disks) {
+      if (plan_.standby.empty() && !empty.contains(volume))
+        throw Error(ErrorCode::kFailed, "{} is not empty, so a recovery would not fill it", disk.string());
+    }
+  }
+
+  // With no --from, a splitter takes only the volume's present disk, or one that it finds to hold `latest`.
+  // A volume that has been retired since the point comes back as a new one, from its disk.
+  Task<> claim_disks(Member& member, std::span<const VolumeView> views, const std::set<std::string>& empty) {
+    const std::string& group = member.planned.name;
+    standby::Held& held = member.outcome.held.value();
+    const standby::Held whole = held;
+    std::erase_if(held.volumes, [&](const auto& entry) {
+      return std::ranges::count(views, entry.first, &VolumeView::id) == 0;
+    });
+    for (const auto& [volume, disk] : disks_of(member)) {
+      const bool is_present =
+          std::ranges::count(views, volume, [](const VolumeView& view) { return view.state.name; }) > 0;
+      if (held.has_volume(volume)) continue;
+      if (!whole.has_volume(volume)) {
+        if (is_present && !empty.contains(volume)) continue;
+        throw Error(ErrorCode::kNotFound,
+                    "group {} had no volume {} at {}, or only part of it. Take it out of `disks`{}", group,
+                    volume, format_time(held.time),
+                    is_present ? ", and give it up with `varve volume retire`" : "");
+      }
+      if (empty.contains(volume)) {
+        throw Error(ErrorCode::kUsage,
+                    "{0}/{1} has been retired since that point, so it cannot be filled. Take it out of "
+                    "`disks`, or first "
+                    "run `varve restore {0}@position:{2} --onto {1}={3}`",
+                    group, volume, held.position.value, disk.string());
+      }
+      if (is_present && !plan_.standby.empty() && !is_released(member)) {
+        throw Error(ErrorCode::kUsage,
+                    "{0}/{1} is another volume than at that point. To go back all the same, first run `varve "
+                    "volume retire {0}/{1}`",
+                    group, volume);
+      }
+      held.warnings.push_back(
+          fmt::format("{}/{} has been retired since, so its disk is protected as a new volume, with no check",
+                      group, volume));
+    }
+    for (const auto& [id, volume] : held.volumes) {
+      if (plan_.standby.empty() && !empty.contains(volume.name)) continue;
+      if (plan_.standby.empty())
+        co_await offload(Pool::kBlocking, std::bind_front(require_fillable,
+                                                          member.planned.disks.at(volume.name), volume.size));
+      member.claimed.push_back(fmt::format("{}/{}", group, volume.name));
+    }
+    if (!plan_.standby.empty() && member.claimed.size() == views.size()) member.claimed = {group};
+  }
+
+  // It waits longer for a standby that is fetching a large step.
+  Task<> choose_moment(Member& member) {
+    const Instant limit = now() + member.planned.timeout;
+    std::optional<Position> shipped;
+    uint64_t fetched = 0;
+    for (Instant deadline = now() + kCatchUpPatience;; co_await sleep_for(kCatchUpPause)) {
+      std::string lag = co_await choose_in_store(member);
+      if (lag.empty() && !plan_.standby.empty()) {
+        if (!shipped || !options_.test) shipped = member.outcome.held.value().position;
+        lag = co_await compare_with_standby(member, *shipped);
+        const uint64_t before = std::exchange(fetched, folder_of(member).fetched_bytes());
+        if (before > 0 && fetched > before) deadline = now() + kCatchUpPatience;
+      }
+      if (lag.empty()) break;
+      if (now() > std::min(deadline, limit)) throw Error(ErrorCode::kFailed, "{}", lag);
+    }
+  }
+
+  static std::string describe_lag(std::string_view holder, const Member& member, const standby::Held& held,
+                                  Position wanted) {
+    if (held.position > wanted) {
+      return fmt::format(
+          "the {0} holds {1}@position:{2}, which is past position:{3}. Stop the standby, and run it with "
+          "--once --at position:{3}",
+          holder, member.planned.name, held.position.value, wanted.value);
+    }
+    return fmt::format(
+        "the {0} holds {1}@position:{2}, of {3}, and not position:{4}. Let it catch up. To go on without "
+        "the writes between them, give that group "
+        "point = \"position:{2}\"",
+        holder, member.planned.name, held.position.value, format_time(held.time), wanted.value);
+  }
+
+  // A state directory uses each --from once, so every run must give the same one. The splitter waits for it
+  // to be shipped.
+  static void fill_from_latest(Member& member, Mark latest) {
+    standby::Held& held = member.outcome.held.value();
+    if (held.volumes.size() == member.moment->volumes().size() || held.position != latest.position)
+      member.from = "latest";
+    if (std::exchange(held.position, latest.position) == latest.position) return;
+    held.time = latest.time;
+    held.warnings.push_back(fmt::format(
+        "{0}@latest was not in the bucket yet, so see `varve group show {0}` for whether it is exact",
+        member.planned.name));
+  }
+
+  // A moment becomes a group's present only if the plan names it, or the cluster says that it is `latest`.
+  // These two return what has yet to catch up, if anything.
+  Task<std::string> choose_in_store(Member& member) {
+    const std::string& group = member.planned.name;
+    const Point point = member.planned.point.value_or(Latest{});
+    co_await open(member, point);
+    const standby::Held stored = member.outcome.held.value();
+    member.from = fmt::format("position:{}", stored.position.value);
+    if (std::holds_alternative<Duration>(point)) {
+      const std::string why =
+          fmt::format("a while ago is another moment at each run: give {} point = {:?}", group, member.from);
+      if (!options_.test) throw Error(ErrorCode::kUsage, "{}", why);
+      member.outcome.held.value().warnings.push_back("Only a test takes this plan, since " + why);
+    }
+    if (options_.test || !std::holds_alternative<Latest>(point)) co_return std::string();
+    const Mark latest = co_await ask_for_latest(invocation_.cluster(), group, stored.volumes);
+    if (plan_.standby.empty() && stored.position <= latest.position) {
+      fill_from_latest(member, latest);
+    } else if (stored.position < latest.position) {
+      co_return describe_lag("bucket", member, stored, latest.position);
+    } else if (stored.position > latest.position && options_.reading.given_up.empty()) {
+      co_return fmt::format(
+          "the bucket holds {0}@position:{1}, and the cluster's latest is position:{2}. Give that group the "
+          "`point` that you want",
+          group, stored.position.value, latest.position.value);
+    }
+    co_return std::string();
+  }
+
+  // Beside a test production goes on, so there it is enough that the standby gets to what was `shipped`.
+  Task<std::string> compare_with_standby(Member& member, Position shipped) {
+    const PlannedGroup& group = member.planned;
+    if (!options_.test && folder_of(member).inspect().is_pending) co_await folder_of(member).finish();
+    const standby::Finding found = co_await folder_of(member).inspect_at_rest(group.timeout);
+    const standby::Held stored = std::exchange(member.outcome.held, std::nullopt).value();
+    if (!found.held || found.held->group != stored.group) {
+      throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}: {}. Run it with --once",
+                  plan_.standby.string(), group.name,
+                  found.held ? "its disks hold another group of that name" : found.why_none);
+    }
+    const standby::Held held = *found.held;
+    if (co_await standby::has_gone_back(archive_, co_await find_catalogue(archive_.bucket, group.name), held))
+      throw Error(ErrorCode::kFailed, "{}: {}. {}", group.name, standby::describe_going_back(held),
+                  standby::kHowToTakeBack);
+    const Point point = group.point.value_or(Latest{});
+    if (options_.test && std::holds_alternative<Latest>(point) && held.position >= shipped) {
+      co_await open(member, Resolved{held.time});
+    } else if (std::holds_alternative<Duration>(point) ||
+               (held.position == stored.position && held.volumes == stored.volumes)) {
+      member.outcome.held = stored;
+    } else {
+      co_return describe_lag("standby", member, held, stored.position);
+    }
+    std::ranges::copy(found.doubts, std::back_inserter(member.outcome.held.value().warnings));
+    co_return std::string();
+  }
+
+  Task<> open_copy(Member& member) {
+    Shapes volumes = member.moment->volumes();
+    const VolumePaths disks = disks_of(member);
+    std::erase_if(volumes, [&](const auto& entry) { return !disks.contains(entry.second.name); });
+    co_await require_packs(*member.moment, volumes);
+    const fs::path folder = scratch_.path() / member.planned.name;
     fs::create_directory(folder);
-    member.served =
-        std::make_unique<nbd::Served>(*member.moment, member.moment->volumes(),
-                                      std::max(16 * kMiB, options_.reading.cache / 4 / members_.size()),
-                                      nbd::scratch_overlays(folder), nbd::ServedOptions{.warms_up = true});
+    member.served = std::make_unique<nbd::Served>(
+        *member.moment, volumes, std::max(16 * kMiB, options_.reading.cache / 4 / members_.size()),
+        nbd::scratch_overlays(folder), nbd::ServedOptions{.warms_up = true});
   }
 
   Task<> serve_copies() {
@@ -218,161 +363,80 @@ class Recovery {
     server_.emplace(nbd::ServerOptions{.listen = "unix:" + socket_.string()}, exports);
   }
 
-  // With no --from, a splitter takes only the volume's present disk, or one that it finds to hold `latest`.
-  std::vector<std::string> names_to_claim(const Member& member) const {
-    const PlannedGroup& group = *member.planned;
-    std::vector<std::string> names;
-    if (plan_.standby.empty()) {
-      for (const auto& [volume, disk] : group.disks) {
-        if (!begins_with_data(disk)) names.push_back(fmt::format("{}/{}", group.name, volume));
-      }
-    } else if (const standby::Finding found = inspect(member);
-               found.held || found.volumes.empty() || !is_released(member)) {
-      names.push_back(group.name);
-    }
-    return names;
-  }
-
-  // A moment becomes a group's present only if the plan names it, or the cluster says that it is `latest`.
-  Task<> check_ready(Member& member) {
-    const PlannedGroup& group = *member.planned;
-    try {
-      co_await invocation_.cluster().locate(group.name, kPatience);
-    } catch (const Error& error) {
-      throw Error(error.code(),
-                  "{}\nA recovery needs a cluster that has adopted the bucket. To rehearse, add --test",
-                  error.what());
-    }
-    co_await require_all_and_idle(invocation_.cluster(), group.name, names_in(disks_of(member)));
-    member.claimed = names_to_claim(member);
-    if (member.claimed.empty()) co_return co_await open_named_point(member);
-    const Instant deadline = now() + std::min(kCatchUpPatience, group.timeout);
-    while (true) {
-      const std::string lag = co_await choose_moment(member);
-      if (lag.empty()) break;
-      if (now() > deadline) throw Error(ErrorCode::kFailed, "{}", lag);
-      co_await sleep_for(kCatchUpPause);
-    }
-  }
-
-  // A state directory uses each --from once, so every run must give the same one. The splitter waits for it
-  // to be shipped.
-  static void fill_from_latest(Member& member, Mark latest) {
-    member.from = "latest";
-    standby::Held& held = member.held.value();
-    if (std::exchange(held.position, latest.position) == latest.position) return;
-    held.time = latest.time;
-    held.warnings.push_back(fmt::format(
-        "{0}@latest was not in the bucket yet, so see `varve group show {0}` for whether it is exact",
-        member.planned->name));
-  }
-
-  // Returns what has yet to catch up, if anything.
-  Task<std::string> choose_moment(Member& member) {
-    const std::string& group = member.planned->name;
-    const Point point = member.planned->point.value_or(Latest{});
-    const auto lag = [&](std::string_view holder, const standby::Held& held, Position wanted) {
-      return fmt::format(
-          "the {0} holds {1}@position:{2}, of {3}, and not position:{4}. Let it catch up. To go on without "
-          "the writes between them, give that group "
-          "point = \"position:{2}\"",
-          holder, group, held.position.value, format_time(held.time), wanted.value);
-    };
-    co_await open(member, point);
-    const standby::Held stored = member.held.value();
-    member.from = fmt::format("position:{}", stored.position.value);
-    if (std::holds_alternative<Duration>(point)) {
-      throw Error(ErrorCode::kUsage, "a while ago is another moment at each run: give {} point = {:?}", group,
-                  member.from);
-    }
-    if (std::holds_alternative<Latest>(point)) {
-      const Mark latest = co_await ask_for_latest(invocation_.cluster(), group, stored.volumes);
-      if (plan_.standby.empty() && stored.position <= latest.position) {
-        fill_from_latest(member, latest);
-        co_return std::string();
-      }
-      const bool is_accepted = stored.position > latest.position && !options_.reading.given_up.empty();
-      if (stored.position != latest.position && !is_accepted)
-        co_return lag("bucket", stored, latest.position);
-    }
-    if (!plan_.standby.empty()) member.held = held_by_standby(member);
-    const standby::Held& held = member.held.value();
-    co_return held.position == stored.position ? std::string() : lag("standby", held, stored.position);
-  }
-
   Task<> release(Member& member) {
-    if (member.claimed.empty()) co_return;
-    const Position checked = member.held.value().position;
-    standby::LocalFolder folder(plan_.standby / member.planned->name);
-    member.held = co_await folder.release();
-    if (!member.held || member.held->position != checked)
-      throw Error(ErrorCode::kFailed, "the disks of {} changed as they were released", member.planned->name);
+    if (!member.is_chosen) co_return;
+    const std::optional<standby::Held> held = co_await folder_of(member).release();
+    if (held && held->position == member.outcome.held.value().position) co_return;
+    member.outcome.held.reset();
+    throw Error(ErrorCode::kFailed, "the disks of {} changed as they were released", member.planned.name);
   }
 
-  // The command may be the splitter, or may start it and exit.
-  Task<> start_splitter() {
+  std::pair<std::vector<std::string>, ChildOptions> splitter_command() const {
     std::vector<std::string> options;
     std::vector<std::string> volumes;
     for (const Member& member : members_) {
-      const std::string& group = member.planned->name;
       for (const std::string& name : member.claimed)
         options.insert(options.end(), {"--from", fmt::format("{}@{}", name, member.from)});
       for (const auto& [volume, disk] : disks_of(member))
-        volumes.push_back(fmt::format("{}/{}={}", group, volume, disk.string()));
+        volumes.push_back(fmt::format("{}/{}={}", member.planned.name, volume, disk.string()));
     }
     if (plan_.standby.empty() && !options.empty()) options.emplace_back("--fill");
     std::vector<std::string> words{"/bin/sh", "-ec", plan_.protect, "sh"};
-    for (const auto& more : {options, volumes}) words.insert(words.end(), more.begin(), more.end());
-    const std::string log = report_ / "protect.log";
-    Child child(words, {{{"VARVE_SOCKET", socket_},
-                         {"VARVE_CONFIG", config_},
-                         {"VARVE_OPTIONS", fmt::to_string(fmt::join(options, " "))},
-                         {"VARVE_VOLUMES", fmt::to_string(fmt::join(volumes, " "))}},
-                        log});
+    ChildOptions how{{{"VARVE_SOCKET", socket_}, {"VARVE_CONFIG", config_}}, report_.folder / "protect.log"};
+    for (const auto& [name, more] :
+         {std::pair("VARVE_OPTIONS", options), std::pair("VARVE_VOLUMES", volumes)}) {
+      words.insert(words.end(), more.begin(), more.end());
+      const std::string text = fmt::to_string(fmt::join(more, " "));
+      if (text.size() <= kLongestVariable) {
+        how.environment[name] = text;
+      } else if (plan_.protect.find(name) != std::string::npos) {
+        throw Error(ErrorCode::kUsage, "the plan has too many volumes for ${}: use \"$@\" in its `protect`",
+                    name);
+      }
+    }
+    return {words, how};
+  }
+
+  // A splitter reads all of a device before it fills that. The result tells whether it has read more.
+  static std::function<bool()> watch_reads(VolumePaths disks) {
+    return [reads = count_device_reads(disks), disks]() mutable {
+      const uint64_t before = std::exchange(reads, count_device_reads(disks));
+      return reads != before;
+    };
+  }
+
+  // The command may be the splitter, or may start it and exit.
+  Task<> start_splitter(std::vector<std::string> words, ChildOptions how) {
+    Duration patience = kSplitterPatience;
+    VolumePaths disks;
+    for (const Member& member : members_) {
+      patience = std::max(patience, member.planned.timeout);
+      for (const auto& [volume, disk] : disks_of(member)) disks[disk] = disk;
+    }
+    const std::function<bool()> has_advanced = watch_reads(disks);
+    Child child(words, how);
     spdlog::info("starting the splitter");
-    for (const Instant deadline = now() + kSplitterPatience; !accepts_connections(socket_);) {
+    for (Instant deadline = now() + patience; !accepts_connections(socket_); co_await sleep_for(kPause)) {
+      if (now() > deadline && has_advanced()) deadline = now() + kSplitterPatience;
       if (child.poll().value_or(0) != 0 || now() > deadline)
-        throw Error(ErrorCode::kFailed, "no splitter serves {}: see {}", socket_.string(), log);
-      co_await sleep_for(kPause);
+        throw Error(ErrorCode::kFailed, "no splitter serves {}: see {}", socket_.string(), how.output);
     }
     child.leave_running();
   }
 
-  std::string log_of(const Member& member, std::string_view what) const {
-    return report_ / fmt::format("{}.{}.log", member.planned->name, what);
-  }
-
-  // With `repeats` it is run until it passes.
-  Task<> require_pass(const Member& member, std::string_view what, std::string command, Instant deadline,
-                      bool repeats = false) const {
-    ChildOptions how{{{"VARVE_GROUP", member.planned->name},
-                      {"VARVE_SOCKET", socket_},
-                      {"VARVE_POINT", member.held ? format_time(member.held->time) : ""},
-                      {"VARVE_TEST", options_.test ? "1" : ""}},
-                     log_of(member, what)};
-    const std::vector<std::string> words{"/bin/sh", "-ec", std::move(command)};
-    std::string outcome = "timed out";
-    do {
-      Child child(words, how);
-      while (!child.poll() && now() < deadline) co_await sleep_for(10ms);
-      const std::optional<int> code = child.poll();
-      if (code == 0) co_return;
-      if (code) outcome = fmt::format("exited with {}", *code);
-      if (repeats) co_await sleep_for(kPause);
-    } while (repeats && now() + kPause < deadline);
-    throw Error(ErrorCode::kFailed, "the {} command of {} {}: see {}", what, member.planned->name, outcome,
-                how.output);
-  }
-
   // From here on `held` is what the cluster says is served.
-  Task<> learn_what_is_served(Member& member) const {
-    const PlannedGroup& group = *member.planned;
-    const std::optional<standby::Held> wanted = std::exchange(member.held, std::nullopt);
+  Task<> learn_what_is_served(Member& member) {
+    const PlannedGroup& group = member.planned;
+    if (group.point && !member.is_chosen) co_await open(member, *group.point);
+    std::optional<standby::Held> wanted = std::exchange(member.outcome.held, std::nullopt);
+    const VolumePaths disks = disks_of(member);
     const std::vector<VolumeView> served = co_await wait_until_served(
-        invocation_.cluster(), group.name, names_in(disks_of(member)), group.timeout);
+        invocation_.cluster(), group.name, names_in(disks), group.timeout, watch_reads(disks));
     member.holds_its_point = wanted && holds(served, *wanted);
-    member.held = member.holds_its_point ? wanted : present_of(served);
+    member.outcome.held = member.holds_its_point ? wanted : present_of(served);
     if (!group.point || member.holds_its_point) co_return;
+    const std::optional<standby::Held> given = member.application->earlier_moment();
+    if (given && given->position == wanted.value().position) co_return;
     throw Error(
         ErrorCode::kFailed,
         "the disks of {0} do not hold the plan's point, and are served as they are. To go back to it, "
@@ -385,129 +449,78 @@ class Recovery {
   Task<> await_verdict(Member& member) {
     const auto check = [&]() -> Task<> {
       try {
-        co_await wait_until_checked(invocation_.cluster(), member.planned->name, names_in(disks_of(member)),
+        if (member.is_passed_over) co_await report_.note_failure(start(member));
+        co_await wait_until_checked(invocation_.cluster(), member.planned.name, names_in(disks_of(member)),
                                     member.claimed.empty() || !member.holds_its_point,
-                                    member.planned->timeout);
+                                    member.planned.timeout);
       } catch (const Error& error) {
-        if (error.code() == ErrorCode::kInGap) {
-          member.result = "failed";
-          member.held.reset();
-        }
+        member.outcome.result = "failed";
+        if (error.code() == ErrorCode::kInGap) member.outcome.held.reset();
         throw;
       }
-      member.checked = now() - began_;
+      member.outcome.checked = report_.elapsed();
     };
-    co_await note_failure(check());
+    co_await report_.note_failure(check());
   }
 
-  Task<> start(Member& member) const {
-    const PlannedGroup& group = *member.planned;
-    spdlog::info("starting {}", group.name);
-    member.result = "failed";
+  // A group that --resume passes over is only looked at.
+  Task<> start(Member& member) {
+    const PlannedGroup& group = member.planned;
+    GroupOutcome& outcome = member.outcome;
+    Application& application = *member.application;
+    spdlog::info("{} {}", member.is_passed_over ? "checking" : "starting", group.name);
+    outcome.result = "failed";
     if (!options_.test) co_await learn_what_is_served(member);
+    application.moment = outcome.held;
+    const auto is_in_use = [&] {
+      return has_clients(invocation_.cluster(), group.name, names_in(disks_of(member)));
+    };
+    const bool is_running = member.is_passed_over || co_await application.is_left_running(is_in_use);
+    if (is_running && application.was_begun_here() && !member.holds_its_point)
+      outcome.held = application.moment = application.earlier_moment();
     const Instant deadline = now() + group.timeout;
-    member.started = now() - began_;
-    co_await require_pass(member, "start", group.start, deadline);
-    co_await require_pass(member, "health", group.health, deadline, true);
-    member.healthy = now() - began_;
-    member.result = "up";
+    outcome.started = report_.elapsed();
+    if (!is_running) co_await application.start(deadline);
+    co_await application.wait_until_healthy(deadline);
+    outcome.healthy = report_.elapsed();
+    outcome.result = "up";
   }
 
   // An application that was refused a read has shown nothing about its moment.
   Task<> take_down(Member& member) const {
-    if (!member.started) co_return;
-    const std::string result = std::exchange(member.result, "failed");
-    co_await require_pass(member, "stop", member.planned->stop, now() + member.planned->timeout);
+    if (!member.outcome.started) co_return;
+    const std::string result = std::exchange(member.outcome.result, "failed");
+    co_await member.application->stop();
     if (const auto& failure = member.served->read_failure()) throw Error(*failure);
-    if (!failure_) co_await member.moment->confirm_at_end();
-    member.result = result;
-  }
-
-  void write_report() {
-    const auto seconds = [](std::optional<Duration> time) { return time ? Json(to_seconds(*time)) : Json(); };
-    const auto rough = [](std::optional<Duration> time) { return time ? format_rough_duration(*time) : ""; };
-    Json groups = Json::array();
-    Table table{{"GROUP", "RESULT", "MOMENT", "ITS AGE", "STARTED AFTER", "UP AFTER", "CHECKED AFTER"}};
-    std::string warnings;
-    for (const auto& [planned, source, moment, served, held, from, claimed, holds_its_point, result, started,
-                      healthy, checked] : members_) {
-      Json entry{{"group", planned->name},
-                 {"result", result},
-                 {"started_seconds", seconds(started)},
-                 {"up_seconds", seconds(healthy)},
-                 {"checked_seconds", seconds(checked)}};
-      std::optional<Duration> age;
-      if (held) {
-        age = std::max<Duration>(0s, began_at_ - held->time);
-        entry.update({{"time", format_time(held->time)},
-                      {"position", held->position.value},
-                      {"age_seconds", seconds(age)},
-                      {"unproven", held->is_unproven},
-                      {"warnings", held->warnings}});
-        for (const std::string& warning : held->warnings) warnings += warning + ".\n";
-      }
-      groups.push_back(std::move(entry));
-      table.push_back({planned->name, result, held ? format_time(held->time) : "", rough(age), rough(started),
-                       rough(healthy), rough(checked)});
-    }
-    Json report{{"test", options_.test},
-                {"passed", !failure_},
-                {"began", format_time(began_at_)},
-                {"serving_seconds", seconds(serving_)},
-                {"up_seconds", seconds(members_.back().healthy)},
-                {"groups", groups},
-                {"report", report_.string()}};
-    if (failure_) report.update({{"error", failure_->what()}, {"exit_code", exit_code_of(failure_->code())}});
-    const std::string text =
-        fmt::format("{}\n{}The {} of {} has {}. Its report and logs are in {}", format_table(table), warnings,
-                    options_.test ? "test" : "recovery", format_time(began_at_),
-                    failure_ ? "failed" : "passed", report_.string());
-    invocation_.print(report, text);
-    write_private_file(report_ / "report.json",
-                       report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
-    write_private_file(report_ / "report.txt", fmt::format("{}\n{}", text, failure_ ? failure_->what() : ""));
+    if (!report_.failure) co_await member.moment->confirm_at_end();
+    member.outcome.result = result;
   }
 
   Invocation& invocation_;
   const Options& options_;
   const RecoveryPlan& plan_;
   Archive& archive_;
-  fs::path report_;
+  RecoveryReport& report_;
   std::string config_ = invocation_.options().config_file;
   fs::path socket_ = plan_.socket;
-  Instant began_ = now();
-  Timestamp began_at_ = runtime().wall_time();
-  std::optional<Duration> serving_;
-  std::optional<Error> failure_;
   ScratchFolder scratch_{options_.reading.scratch};
   ScratchFolder sockets_{"/tmp"};  // A socket's path must be short.
   std::vector<Member> members_;
   std::optional<nbd::Server> server_;
 };
 
-Task<> run(Invocation& invocation, const Options& options) {
-  RecoveryPlan plan = load_recovery_plan(options.plan);
+Task<> follow_plan(Invocation& invocation, const Options& options, const RecoveryPlan& plan,
+                   RecoveryReport& report) {
   if (!options.resume.empty()) {
-    plan.groups.erase(plan.groups.begin(),
-                      std::ranges::find(plan.groups, options.resume, &PlannedGroup::name));
-    if (plan.groups.empty()) throw Error(ErrorCode::kUsage, "the plan has no group {:?}", options.resume);
+    if (std::ranges::count(plan.groups, options.resume, &PlannedGroup::name) == 0)
+      throw Error(ErrorCode::kUsage, "the plan has no group {:?}", options.resume);
     if (!accepts_connections(plan.socket))
       throw Error(ErrorCode::kUsage, "--resume needs the splitter that serves {}", plan.socket.string());
-  } else if (!options.test && accepts_connections(plan.socket)) {
+  } else if (accepts_connections(plan.socket) && !options.test) {
     throw Error(ErrorCode::kUsage,
                 "a splitter serves {} already. To go on with a recovery, give --resume GROUP. To rehearse, "
                 "give --test",
                 plan.socket.string());
-  }
-  const std::time_t began = runtime().wall_time().time_since_epoch() / 1s;
-  const fs::path report = fs::absolute(
-      options.report.empty() ? fmt::format("{}-{}-{:%Y%m%dT%H%M%SZ}", fs::path(options.plan).stem().string(),
-                                           options.test ? "test" : "recovery", fmt::gmtime(began))
-                             : options.report);
-  if (std::error_code error;
-      !fs::create_directories(report, error) && (error || !fs::is_empty(report, error))) {
-    throw Error(ErrorCode::kUsage, "cannot keep the report in {}: {}. Give --report DIR", report.string(),
-                error ? error.message() : "it is not empty");
   }
   ReadingOptions reading = options.reading;
   reading.kit = plan.kit;
@@ -515,6 +528,25 @@ Task<> run(Invocation& invocation, const Options& options) {
     Recovery recovery(invocation, options, plan, archive, report);
     co_await recovery.run();
   });
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  const RecoveryPlan plan = load_recovery_plan(options.plan);
+  const std::time_t began = runtime().wall_time().time_since_epoch() / 1s;
+  const fs::path folder = fs::absolute(
+      options.report.empty() ? fmt::format("{}-{}-{:%Y%m%dT%H%M%SZ}", fs::path(options.plan).stem().string(),
+                                           options.test ? "test" : "recovery", fmt::gmtime(began))
+                             : options.report);
+  if (std::error_code error;
+      !fs::create_directories(folder, error) && (error || !fs::is_empty(folder, error))) {
+    throw Error(ErrorCode::kUsage, "cannot keep the report in {}: {}. Give --report DIR", folder.string(),
+                error ? error.message() : "it is not empty");
+  }
+  RecoveryReport report{folder, options.test};
+  for (const PlannedGroup& group : plan.groups) report.groups.push_back({group.name});
+  co_await report.note_failure(follow_plan(invocation, options, plan, report));
+  report.write(invocation);
+  if (report.failure) throw Error(*report.failure);
 }
 
 const Registration kRecover([](CLI::App& varve) {

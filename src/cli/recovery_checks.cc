@@ -30,29 +30,78 @@ Task<VolumeView> describe_volume(ClusterClient& cluster, std::string group, std:
   co_return co_await cluster.call_leader(group, request, kPatience);
 }
 
-Task<std::vector<VolumeView>> describe_all(ClusterClient& cluster, std::string group,
-                                           std::vector<std::string> volumes) {
-  std::vector<VolumeView> views(volumes.size());
-  co_await parallel_for(volumes.size(), kVolumesAtOnce, [&](size_t i) -> Task<> {
-    views[i] = co_await describe_volume(cluster, group, volumes[i]);
-  });
+void require_no_other(const std::string& group, const std::vector<std::string>& volumes,
+                      std::span<const VolumeView> views) {
   const size_t known = views.size() - std::ranges::count(views, VolumeId{}, &VolumeView::id);
   if (std::ranges::any_of(views, [&](const VolumeView& view) { return view.volumes_in_group > known; })) {
     throw Error(
         ErrorCode::kUsage,
         "the plan lacks a disk for some volume of {0}: `varve volume list {0}` has more than {1}. Add "
-        "it to that group's `disks`, or give it up with `varve volume retire`",
+        "it to that group's `disks`, or give it up with `varve volume retire`. A standby has no volume whose "
+        "first copy has not ended",
         group, fmt::join(volumes, ", "));
   }
-  co_return views;
+}
+
+// A splitter answers orders meanwhile, and refuses every client.
+void require_no_rollback(const std::string& group, std::span<const VolumeView> views) {
+  for (const VolumeView& view : views) {
+    if (const std::optional<RollbackPart>& rollback = view.state.rollback) {
+      throw Error(ErrorCode::kFailed,
+                  "{0} is not served, since a rollback has begun and has not ended. While its splitter runs, "
+                  "end that with "
+                  "`varve rollback {0}@position:{1}`. Then a recovery goes on with --resume {0}",
+                  group, rollback->target.value);
+    }
+  }
 }
 
 }  // namespace
 
-Task<> require_all_and_idle(ClusterClient& cluster, std::string group, std::vector<std::string> volumes) {
-  const std::vector<VolumeView> views = co_await describe_all(cluster, group, volumes);
+Task<> require_adopted(ClusterClient& cluster, std::string group) {
+  try {
+    co_await cluster.locate(group, kPatience);
+  } catch (const Error& error) {
+    throw Error(error.code(),
+                "{}\nA recovery needs a cluster that has adopted the bucket. To rehearse, add --test",
+                error.what());
+  }
+}
+
+Task<std::vector<VolumeView>> require_all(ClusterClient& cluster, std::string group,
+                                          std::vector<std::string> volumes) {
+  std::vector<VolumeView> views(volumes.size());
   co_await parallel_for(volumes.size(), kVolumesAtOnce, [&](size_t i) -> Task<> {
-    if (!views[i].state.attached) co_return;
+    views[i] = co_await describe_volume(cluster, group, volumes[i]);
+  });
+  require_no_other(group, volumes, views);
+  co_return views;
+}
+
+std::vector<VolumeView> require_all_in(const GroupState& state, const std::string& group,
+                                       const std::vector<std::string>& volumes) {
+  std::vector<VolumeView> views;
+  for (const std::string& name : volumes) {
+    VolumeView& view = views.emplace_back(VolumeView{.volumes_in_group = state.volumes.size()});
+    if (const std::optional<VolumeId> id = state.find_volume(name))
+      view.state = state.volumes.at(view.id = *id);
+  }
+  require_no_other(group, volumes, views);
+  require_no_rollback(group, views);
+  return views;
+}
+
+Task<bool> has_clients(ClusterClient& cluster, std::string group, std::vector<std::string> volumes) {
+  bool has_any = false;
+  co_await parallel_for(volumes.size(), kVolumesAtOnce, [&](size_t i) -> Task<> {
+    if ((co_await give_order(cluster, group, volumes[i], {})).clients > 0) has_any = true;
+  });
+  co_return has_any;
+}
+
+Task<> require_idle(ClusterClient& cluster, std::string group, std::vector<std::string> volumes) {
+  co_await parallel_for(volumes.size(), kVolumesAtOnce, [&](size_t i) -> Task<> {
+    if (!(co_await describe_volume(cluster, group, volumes[i])).state.attached) co_return;
     if (co_await is_served(cluster, group, volumes[i])) {
       throw Error(ErrorCode::kFailed, "a splitter is serving {}/{}: stop it first. To rehearse, add --test",
                   group, volumes[i]);
@@ -73,21 +122,24 @@ Task<Mark> ask_for_latest(ClusterClient& cluster, std::string group, Shapes volu
 }
 
 Task<std::vector<VolumeView>> wait_until_served(ClusterClient& cluster, std::string group,
-                                                std::vector<std::string> volumes, Duration patience) {
+                                                std::vector<std::string> volumes, Duration patience,
+                                                std::function<bool()> has_advanced) {
   if (volumes.empty()) throw Error(ErrorCode::kFailed, "the plan has no disk of {}", group);
-  const Instant deadline = now() + patience;
+  Instant deadline = now() + patience;
   co_await parallel_for(volumes.size(), kVolumesAtOnce, [&](size_t i) -> Task<> {
     const Error unserved(ErrorCode::kFailed, "the splitter does not serve {}/{}: see its log", group,
                          volumes[i]);
     for (bool is_first = true;; is_first = false) {
       if (co_await is_served(cluster, group, volumes[i])) break;
+      if (now() > deadline && has_advanced()) deadline = now() + patience;
       if (now() > deadline) throw Error(unserved);
       if (is_first) spdlog::warn("waiting, since {}", unserved.what());
       co_await sleep_for(200ms);
     }
   });
   // A splitter takes orders only once the log has what it found at its start.
-  std::vector<VolumeView> views = co_await describe_all(cluster, group, volumes);
+  std::vector<VolumeView> views = co_await require_all(cluster, group, volumes);
+  require_no_rollback(group, views);
   for (const VolumeView& view : views) require_not_found_wrong(group, view.state);
   co_return views;
 }
@@ -95,7 +147,8 @@ Task<std::vector<VolumeView>> wait_until_served(ClusterClient& cluster, std::str
 bool holds(std::span<const VolumeView> served, const standby::Held& point) {
   return std::ranges::all_of(point.volumes, [&](const auto& volume) {
     const auto view = std::ranges::find(served, volume.first, &VolumeView::id);
-    return view != served.end() && view->state.disk.origin == point.position && !view->state.disk.is_written;
+    return view == served.end() ||
+           (view->state.disk.origin == point.position && !view->state.disk.is_written);
   });
 }
 

@@ -7,19 +7,33 @@
 
 namespace varve::cli {
 
-// Throws unless these are all of the group's volumes, and this host's, and no splitter serves one.
-Task<> require_all_and_idle(ClusterClient& cluster, std::string group, std::vector<std::string> volumes);
+Task<> require_adopted(ClusterClient& cluster, std::string group);
+
+// Throws if one of these is another host's, or a splitter serves it.
+Task<> require_idle(ClusterClient& cluster, std::string group, std::vector<std::string> volumes);
+
+// Throws unless these are all of the group's volumes. One that it does not have gets no id.
+Task<std::vector<VolumeView>> require_all(ClusterClient& cluster, std::string group,
+                                          std::vector<std::string> volumes);
+
+// The same for a cluster that would adopt `state`. It also throws if that could not serve them.
+std::vector<VolumeView> require_all_in(const GroupState& state, const std::string& group,
+                                       const std::vector<std::string>& volumes);
+
+Task<bool> has_clients(ClusterClient& cluster, std::string group, std::vector<std::string> volumes);
 
 // `volumes` are those of the store's newest point.
 Task<Mark> ask_for_latest(ClusterClient& cluster, std::string group, Shapes volumes);
 
 // A splitter listens as soon as one of its volumes has started, though it may have refused the others. Throws
-// unless these are all of the group's volumes, and if the disk of one has been found wrong.
-Task<std::vector<VolumeView>> wait_until_served(ClusterClient& cluster, std::string group,
-                                                std::vector<std::string> volumes, Duration patience);
+// unless these are all of the group's volumes, and if the disk of one has been found wrong. Its `patience`
+// begins anew if the splitter `has_advanced`.
+Task<std::vector<VolumeView>> wait_until_served(
+    ClusterClient& cluster, std::string group, std::vector<std::string> volumes, Duration patience,
+    std::function<bool()> has_advanced = [] { return false; });
 
-// Whether each volume that `point` has is served from a disk that began there, and has not been written
-// since.
+// Whether each volume that `point` has, and that is not retired, is served from a disk that began there, and
+// has not been written since.
 bool holds(std::span<const VolumeView> served, const standby::Held& point);
 
 // Nothing while the disks have what history lacks.

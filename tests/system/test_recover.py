@@ -133,9 +133,47 @@ def test_a_recovery_needs_an_adoption_and_a_current_standby_and_can_be_resumed(l
     assert results(recover(second, plan, expect=1)) == ["up", "failed"]
     (folder / "sick-app").unlink()
     assert "--resume" in recover(second, plan, expect=2)["error"]
-    assert results(recover(second, plan, "--resume", "app")) == ["up"]
-    assert (folder / "order").read_text() == "start db\nstart app\nstart app\n"
+    assert results(recover(second, plan, "--resume", "app")) == ["up", "up"]
+    assert (folder / "order").read_text() == "start db\nstart app\n"
     assert_protected(second)
+
+
+def test_a_resumption_starts_nothing_over_what_still_uses_its_volumes(lab, folder):
+    plan = write_plan(lab, folder, fills=True)
+    plan.write_text(plan.read_text().replace("stop = '", f"stop = 'test ! -e {folder}/busy; "))
+    lab.host.stop()
+    for name in ("sick-app", "busy"):
+        (folder / name).touch()
+    recover(lab, plan, expect=1)
+    client = nbd.NBD()
+    client.connect_uri(f"nbd+unix:///app/v?socket={lab.sockets}/recovered")
+    assert "still in use" in recover(lab, plan, "--resume", "app", expect=1)["error"]
+    client.shutdown()
+    plan.write_text(plan.read_text().replace(f"test ! -e {folder}/busy", f"rm {folder}/sick-app"))
+    assert recover(lab, plan, "--resume", "app")["passed"]
+    assert (folder / "order").read_text() == "start db\nstart app\nstop app\nstart app\n"
+
+
+def test_a_test_fails_where_the_real_run_would_and_leaves_a_report(lab, folder):
+    def complaint(text):
+        (plan := folder / "plan.toml").write_text(text)
+        report = recover(lab, plan, "--test", expect=None)
+        assert json.loads(Path(report["report"], "report.json").read_text()) == report
+        return report["error"]
+
+    lab.varve(*standby(lab, folder, "--once"))
+    lab.host.client("app/v").pwrite(b"late", MiB - 4)
+    lab.wait("app", "shipped")
+    assert "Let it catch up" in complaint(write_plan(lab, folder).read_text())
+    fills = write_plan(lab, folder, fills=True).read_text().replace(IO, "true")
+    assert "no-kit" in complaint(fills.replace(str(lab.kit), "no-kit"))
+    assert "cannot create" in complaint(fills.replace("db.img", "none/db.img"))
+    (folder / "used").write_bytes(b"data")
+    assert "not empty" in complaint(fills.replace("db.img", "used"))
+    lab.kill(*lab.names("node"))
+    (lab.root / "data/store/objects/varve/packs").rename(folder / "packs")
+    assert "pack" in complaint(fills)
+    assert "pack" in lab.varve("doctor", "--kit", lab.kit, config=lab.kit, expect=1).stdout
 
 
 def test_a_plan_without_a_standby_fills_its_disks(lab, make_lab, folder):
@@ -271,8 +309,9 @@ def test_a_recovery_fails_for_rot_that_is_found_behind_the_application(lab, fold
     with open(disk, "r+b") as file:
         os.pwrite(file.fileno(), b"rot", 80 * MiB)
     os.utime(disk, ns=(before.st_atime_ns, before.st_mtime_ns))
-    report = recover(lab, write_plan(lab, folder), expect=4)
-    assert results(report)[0] == "failed" and "position" not in report["groups"][0]
+    for arguments in ((), ("--resume", "app")):
+        report = recover(lab, write_plan(lab, folder), *arguments, expect=4)
+        assert results(report)[0] == "failed" and "position" not in report["groups"][0]
 
 
 def test_a_plan_must_have_a_volume_that_was_added_since(lab, folder):
@@ -285,6 +324,29 @@ def test_a_plan_must_have_a_volume_that_was_added_since(lab, folder):
     assert "lacks a disk" in recover(lab, plan, expect=2)["error"]
     set_in_db(plan, f'disks = {{w = "{lab.primary("db/w")}"}}')
     assert recover(lab, plan)["passed"]
+
+
+def test_a_point_from_before_a_retirement_comes_up_whole(lab, folder):
+    lab.primary("db/w").write_bytes(b"\7" * MiB)
+    leaving = lab.protect("db/w")
+    lab.bookmark("db", "b")
+    for host in (leaving, lab.host):
+        host.stop()
+    lab.wait("db", "shipped")
+    lab.varve(*standby(lab, folder, "--once"))
+    lab.varve("volume", "retire", "db/w", "--yes")
+    set_in_db(plan := write_plan(lab, folder), 'point = "b"')
+    assert recover(lab, plan)["passed"]
+    assert (lab.restore("db@latest") / "w.img").read_bytes() == b"\7" * MiB
+
+
+def test_a_recovery_reports_what_the_store_says_of_its_moment_now(lab, make_lab, folder):
+    assert lab.json(*standby(lab, folder, "--once"))["groups"][1]["warnings"] == []
+    second = lose_the_site(lab, make_lab)
+    second.varve("adopt", "--yes", "--fence")
+    restore = ("restore", "db@latest", "--from-store", lab.kit, "--to")
+    wait_until(lambda: lab.json(*restore, lab.fresh_path("out"))["warnings"], "the adoption's gap", pause=1)
+    assert recover(second, write_plan(lab, folder))["groups"][0]["warnings"]
 
 
 def test_the_runbook_fails_over_and_back(lab, make_lab, folder):

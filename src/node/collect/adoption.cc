@@ -104,8 +104,17 @@ AdoptReport describe(const std::vector<Catalogue>& catalogues, std::map<std::str
   AdoptReport report{.losses = std::move(losses)};
   for (const Catalogue& catalogue : catalogues) {
     if (catalogue.deleted) continue;
-    AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
-    for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
+    GroupState state = catalogue.state;
+    state.judge_only({});
+    const std::optional<Timestamp> newest = newest_point(state);
+    AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest);
+    for (const auto& [id, volume] : state.volumes) {
+      group.hosts[volume.name] = volume.host;
+      if (volume.rollback) group.rolling_back_to = volume.rollback->target;
+    }
+    for (const FirstCopy& copy : catalogue.state.copying) {
+      if (newest && copy.when.contains(*newest)) group.unfinished.push_back(copy.volume);
+    }
   }
   return report;
 }

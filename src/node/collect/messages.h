@@ -85,6 +85,9 @@ struct AdoptedGroup {
   std::string name;
   std::optional<Timestamp> newest_point;
   std::map<std::string, std::string> hosts;  // By volume.
+  std::vector<std::string>
+      unfinished;  // Volumes that `newest_point` lacks, as their first copies had not ended.
+  std::optional<Position> rolling_back_to;
 };
 
 struct AdoptReport {

@@ -54,7 +54,8 @@ RollCallAnswerer::RollCallAnswerer(Kv& kv, Directory& directory, ObjectStore& st
 
 Task<> RollCallAnswerer::look() {
   const Owner* known = owner_.find("");
-  if (known == nullptr || !known->labelled || known->adopting || trouble_of(*known)) co_return;
+  if (known == nullptr || !known->labelled || known->adopting || known->is_fenced || known->is_outdated)
+    co_return;
   const size_t nodes = directory_.nodes().all().size();
   if (nodes > kLookers && runtime().random() % nodes >= kLookers) co_return;
   const Owner owner = *known;

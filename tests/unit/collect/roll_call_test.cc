@@ -30,6 +30,22 @@ TEST(RollCall, AnIdleOwnerKeepsItsBucketAlsoWhileItsEtcdIsDown) {
   }
 }
 
+TEST(RollCall, AnOwnerWhoseLabelIsLostAnswers) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    co_await old.fill("g", 1);
+    std::erase_if(store.objects(), [](const auto& object) {
+      const std::string folder = object.first.substr(0, object.first.find('/'));
+      return folder != "catalogues" && folder != "packs" && folder != "timelines";
+    });
+    co_await sleep_for(2min);
+    Site site(world, store);
+    EXPECT_EQ(co_await failure_of(adopt_if_dead(site)), ErrorCode::kFailed);
+    power_off(old);
+    EXPECT_EQ((co_await adopt_if_dead(site)).groups.size(), 1U);
+  });
+}
+
 TEST(RollCall, ALateAnswerPassesForNoLaterOneAndIsRemovedWithIt) {
   simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await old.create("g");
