@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -70,6 +72,16 @@ bool leases_tell_the_truth(int file) {
          facts.f_type != SMB2_SUPER_MAGIC && facts.f_type != CIFS_SUPER_MAGIC;
 }
 
+// A lookup waits for a server that is gone, unless the kernel has all of the path cached. For a file that is
+// open on a local file system it always has.
+bool may_wait_for_a_server(const fs::path& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  const auto file = static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how));
+  if (file < 0) return errno == EAGAIN;
+  ::close(file);
+  return false;
+}
+
 }  // namespace
 
 // It asks no file system for news, as one of them may be hung.
@@ -90,7 +102,11 @@ UseCheck::Place UseCheck::place_of(Object object) {
     if (!line_of(about / "partition").empty()) {
       start = number_in(about / "start") * kSysfsSector;
       object = {device_named_in(about / "../dev"), 0};
-    } else if (const auto backing = object_at(line_of(about / "loop/backing_file"))) {
+    } else if (const std::string file = line_of(about / "loop/backing_file"); !file.empty()) {
+      const Object named{0, std::hash<std::string>{}(file) | 1};
+      const std::optional<Object> backing = may_wait_for_a_server(file) ? named : object_at(file);
+      if (!backing) break;
+      place.file = file;
       start = number_in(about / "loop/offset");
       object = *backing;
     } else {
@@ -117,8 +133,11 @@ std::vector<UseCheck::User> UseCheck::find_users() {
     const std::string name = fmt::format("process {} ({:?})", id, line_of(process / "comm"));
     for (const fs::path& open : entries_of(process / "fd")) {
       struct stat link{};  // Its permissions are the way in which the file was opened.
-      if (const auto object = object_at(open); object && ::lstat(open.c_str(), &link) == 0)
-        users.push_back({.name = name, .place = place_of(*object), .writes = (link.st_mode & S_IWUSR) != 0});
+      const auto object = object_at(open);
+      if (!object || ::lstat(open.c_str(), &link) != 0) continue;
+      users.push_back({.name = name, .place = place_of(*object), .writes = (link.st_mode & S_IWUSR) != 0});
+      if (std::error_code ignored; object->inode != 0)
+        users.back().place.file = fs::read_symlink(open, ignored);
     }
   }
   return users;
@@ -142,10 +161,12 @@ std::optional<std::string> UseCheck::objection(const fs::path& path, Others othe
   }
 
   if (!users_) users_ = find_users();
-  const Place place = place_of(*object);
+  Place place = place_of(*object);
+  if (std::error_code ignored; !is_device) place.file = fs::canonical(path, ignored);
   for (const User& user : *users_) {
-    if (user.place.layers.back() != place.layers.back() || user.place.range.within(place.range).empty())
-      continue;
+    const bool is_same = user.place.layers.back() == place.layers.back() ||
+                         (!place.file.empty() && user.place.file == place.file);
+    if (!is_same || user.place.range.within(place.range).empty()) continue;
     if (user.is_loop) {
       if (std::ranges::count(place.layers, user.place.layers.front()) == 0)
         return user.name + " lies over it. Unmount that, and detach it with `losetup -d`";

@@ -34,6 +34,7 @@ class UseCheck {
   struct Place {
     std::vector<Object> layers;  // From the object itself down.
     Range range;                 // In the last of them.
+    std::string file;  // The path of that, if it is a file. One on a server may be known only by this.
   };
 
   struct User {

@@ -50,6 +50,9 @@ class StandbyDisk : public ComparedDisk {
   virtual Task<> sync() = 0;
   virtual Task<DiskStamp> stamp() = 0;
 
+  // Until they have ended, the disk stays in use. sync() waits for them too.
+  virtual Task<> outlast_cancelled_calls() { co_return; }
+
   // A write to a part of a page would have to read the rest.
   Task<> clear_unreadable() {
     for (const Range& range : unreadable()) co_await zero(range);

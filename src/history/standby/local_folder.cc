@@ -1,22 +1,17 @@
 #include "history/standby/local_folder.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
-
-#include <fstream>
 
 #include "base/io/identity.h"
 #include "base/runtime/background.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
-#include "history/image.h"
 #include "history/point.h"
+#include "history/standby/local_image.h"
 
 namespace varve::standby {
 namespace {
@@ -32,31 +27,6 @@ const std::string kReleased = fmt::format("{}/released", kStateFolder);
 const std::string kHandedOver = fmt::format("{}/handed-over", kStateFolder);
 
 void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync(); }
-
-// The columns are those of the kernel's Documentation/block/stat.rst.
-std::optional<uint64_t> sectors_changed(dev_t device) {
-  constexpr size_t kWritten = 6;
-  constexpr size_t kDiscarded = 13;
-  const fs::path about = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
-  for (const char* setting : {"queue/iostats", "../queue/iostats"}) {  // The second is a partition's.
-    if (std::ifstream(about / setting).get() == '0') return std::nullopt;
-  }
-  std::array<uint64_t, kDiscarded + 1> columns{};
-  std::ifstream counts(about / "stat");
-  for (uint64_t& column : columns) counts >> column;
-  return columns[kWritten] + columns[kDiscarded];
-}
-
-std::string lasting_identity_of(const fs::path& path, bool is_device) {
-  return is_device ? lasting_name_of(path) : identity_of(path);
-}
-
-std::string changes_of(const fs::path& path, const struct stat& facts) {
-  if (!S_ISBLK(facts.st_mode))
-    return fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
-  const std::optional<uint64_t> count = sectors_changed(facts.st_rdev);
-  return count ? fmt::format("{} {}", identity_of(path), *count) : std::string(kUncounted);
-}
 
 Finding compare_stamps(const Folder& folder, const StandbyNote& note) {
   Finding found{.held = note.whole_moment(),
@@ -82,123 +52,6 @@ Finding compare_stamps(const Folder& folder, const StandbyNote& note) {
   }
   return found;
 }
-
-// Writing again what is there makes a thin device, or a file system with no other way, give it a place.
-void allocate_by_writing(const Image& image, Range range) {
-  constexpr uint64_t kSector = 512;
-  const Filled same{{.offset = range.offset}, image.read(range)};
-  for (uint64_t at = 0; at < same.content.size(); at += kSector) {
-    if (!is_all_zero(same.content.slice(at, std::min(kSector, same.content.size() - at)))) continue;
-    image.write({&same, 1}, false);
-    return;
-  }
-}
-
-// False if the file system does not promise the room.
-bool allocate(const Descriptor& file, std::span<const Range> ranges) {
-  constexpr int64_t kZfs = 0x2fc12fc1;
-  struct statfs facts{};
-  if (::fstatfs(file.number(), &facts) != 0 || facts.f_type == BTRFS_SUPER_MAGIC || facts.f_type == kZfs)
-    return false;
-  const int mode = FALLOC_FL_KEEP_SIZE | (facts.f_type == XFS_SUPER_MAGIC ? FALLOC_FL_UNSHARE_RANGE : 0);
-  return std::ranges::all_of(ranges, [&](Range range) {
-    if (::fallocate(file.number(), mode, static_cast<off_t>(range.offset),
-                    static_cast<off_t>(range.length)) == 0)
-      return true;
-    if (errno != EOPNOTSUPP)
-      throw_errno("the step is not begun, as it cannot have its room in " + file.path().string());
-    return false;
-  });
-}
-
-// Room that was never written still counts as a hole.
-void free_holes(const Descriptor& file) {
-  const auto size = static_cast<off_t>(file.size());
-  for (off_t hole = ::lseek(file.number(), 0, SEEK_HOLE); hole >= 0 && hole < size;) {
-    const off_t data = ::lseek(file.number(), hole, SEEK_DATA);
-    if (data < 0 && errno != ENXIO) return;
-    const off_t end = data < 0 ? size : data;
-    if (::fallocate(file.number(), FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, hole, end - hole) != 0) return;
-    hole = ::lseek(file.number(), end, SEEK_HOLE);
-  }
-  std::ignore = ::ftruncate(file.number(), size);
-}
-
-class LocalStandbyDisk : public StandbyDisk {
- public:
-  explicit LocalStandbyDisk(const fs::path& path)
-      : image_(path, Others::kMayRead),
-        identity_(lasting_identity_of(path, image_.is_device())),
-        size_(image_.file().size()) {}
-
-  bool is_device() const override { return image_.is_device(); }
-  uint64_t size() const override { return size_; }
-  void require_room(uint64_t size) const override { image_.require_room(size); }
-
-  Task<Bytes> read(Range range) override {
-    return offload(Pool::kBlocking, [this, range] { return image_.read(range); });
-  }
-  Task<uint64_t> skip_hole(uint64_t offset) override {
-    return offload(Pool::kBlocking, [this, offset] { return image_.skip_hole(offset); });
-  }
-  Task<> resize(uint64_t size) override {
-    return offload(Pool::kBlocking, [this, size] {
-      if (image_.file().size() != size) image_.resize(size);
-    });
-  }
-  Task<bool> reserve(std::vector<Range> ranges) override {
-    return offload(Pool::kBlocking, [this, ranges = std::move(ranges)] {
-      if (!is_device()) return allocate(image_.file(), ranges);
-      for (const Range& range : ranges) {
-        for (const Range& part : readable_in(range)) allocate_by_writing(image_, part);
-      }
-      if (::fsync(image_.file().number()) != 0)
-        throw_errno("the step is not begun, as it cannot have its room on " + image_.path().string());
-      return true;
-    });
-  }
-  Task<> unreserve() override {
-    if (!is_device()) co_await offload(Pool::kBlocking, [this] { free_holes(image_.file()); });
-  }
-  Task<uint64_t> free_room() override {
-    return offload(Pool::kBlocking, [this] {
-      struct statfs facts{};
-      if (::fstatfs(image_.file().number(), &facts) != 0)
-        throw_errno("cannot look at " + image_.path().string());
-      return uint64_t{facts.f_bavail} * facts.f_bsize;
-    });
-  }
-  Task<> write(std::span<const Filled> parts) override {
-    return offload(Pool::kBlocking, [this, parts] { image_.write(parts, false); });
-  }
-  Task<> zero(Range range) override {
-    return offload(Pool::kBlocking, [this, range] { image_.zero(range.offset, range.length); });
-  }
-  Task<> lay_out(Range range) override {
-    return offload(Pool::kBlocking, [this, range] { image_.lay_out(range); });
-  }
-
-  // The stamp has a file's time, which only fsync() makes durable.
-  Task<> sync() override {
-    return offload(Pool::kBlocking, [this] {
-      if (::fsync(image_.file().number()) != 0) throw_errno("cannot sync " + image_.path().string());
-    });
-  }
-
-  Task<DiskStamp> stamp() override {
-    return offload(Pool::kBlocking, [this] {
-      struct stat facts{};
-      if (::fstat(image_.file().number(), &facts) != 0)
-        throw_errno("cannot look at " + image_.path().string());
-      return DiskStamp{identity_, changes_of(image_.path(), facts)};
-    });
-  }
-
- private:
-  Image image_;
-  std::string identity_;
-  uint64_t size_;
-};
 
 // A disk may be named by its link in a standby's folder, or by a link that leads there.
 std::optional<fs::path> unreleased_folder(const fs::path& disk, bool follows_links) {
@@ -253,13 +106,14 @@ Task<> LocalFolder::lock() {
 }
 
 Task<std::unique_ptr<StandbyDisk>> LocalFolder::open(std::string name) {
-  co_return co_await offload(Pool::kBlocking, [&]() -> std::unique_ptr<StandbyDisk> {
-    const bool is_draft = name.starts_with(kStateFolder);
-    if (!is_draft && ::access(path_of(name).c_str(), F_OK) != 0) throw_errno("cannot open " + path_of(name));
-    auto disk = std::make_unique<LocalStandbyDisk>(path_ / name);
-    if (is_draft) sync_folder(path_ / kStateFolder);
-    return disk;
-  });
+  const auto disk = std::make_shared<std::unique_ptr<StandbyDisk>>();
+  const auto open_it = [disk, path = path_ / name, is_draft = name.starts_with(kStateFolder)] {
+    if (!is_draft && ::access(path.c_str(), F_OK) != 0) throw_errno("cannot open " + path.string());
+    *disk = open_local_image(path);
+    if (is_draft) sync_folder(path.parent_path());
+  };
+  co_await in_background(open_it);
+  co_return std::move(*disk);
 }
 
 Task<> LocalFolder::rename(std::string from, std::string to) {
@@ -300,7 +154,7 @@ Finding LocalFolder::inspect() const {
 
 Task<Finding> LocalFolder::inspect_at_rest(Duration patience) const {
   for (const Instant deadline = now() + patience;; co_await sleep_for(kLockPause)) {
-    Finding found = inspect();
+    Finding found = co_await in_background([path = path_] { return LocalFolder(path).inspect(); });
     if (!found.held || !found.is_pending) co_return found;
     const bool is_running =
         ::flock(Descriptor(path_ / kStateFolder, O_RDONLY | O_DIRECTORY).number(), LOCK_SH | LOCK_NB) != 0;
@@ -356,7 +210,7 @@ Task<std::optional<Held>> LocalFolder::release() {
     co_await save_note(*this, note);
   }
   co_await finish_step(*this, note);
-  std::optional<Held> moment = inspect().held;
+  std::optional<Held> moment = (co_await inspect_at_rest(0s)).held;
   co_await mark(kHandedOver);
   co_return moment;
 }

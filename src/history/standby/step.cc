@@ -507,6 +507,7 @@ Task<StepResult> take_step(Folder& folder, StandbyNote& note, Moment& target, He
 }
 
 Task<> put_down(Folder& folder, StepInHand hand) {
+  for (const auto& [id, disk] : hand.disks) co_await disk->outlast_cancelled_calls();
   if (hand.copying.empty()) co_return;
   try {
     StandbyNote note = co_await load_note(folder);
