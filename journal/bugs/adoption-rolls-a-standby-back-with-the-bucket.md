@@ -18,9 +18,11 @@ Across eras it opens its own moment's time in the new history, gaps or not, and 
 
 Refusing whenever the moment is in a gap of a new era would also refuse for gaps that a host reports, whose writes the bucket has.
 
+The first version failed 2 of 60 seeds of the simulator. An owner that is fenced commits for some seconds more. A standby took those commits, and then refused the adopted history, which would have stopped a failover with `--fence`. So a step first asks whether the next era's label exists. An adopter writes that before it reads the catalogues, so a standby never gets ahead of it.
+
 ## Cost
 
-One more opening of a moment after each adoption. A standby that took a live owner's last commits during `adopt --fence` now needs `--take-back`.
+One more opening of a moment after each adoption. One more request for each step.
 
 ## Test
 

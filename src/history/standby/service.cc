@@ -165,6 +165,13 @@ class Service::Follower {
     throw Error(ErrorCode::kFailed, "{}. {}", describe_going_back(*held), kHowToTakeBack);
   }
 
+  Task<> require_not_fenced(const Catalogue& catalogue) {
+    if (!co_await is_being_adopted(service_.bucket_, catalogue.sequence)) co_return;
+    watch_.forget();
+    throw Error(ErrorCode::kUnavailable,
+                "the bucket is being adopted. If that was cut short, run `varve adopt` again");
+  }
+
   // The disks may be the only copy of their moment, so nothing but an operator or a gap takes them back.
   Task<Timestamp> no_earlier_than_held(Timestamp time, const Catalogue& catalogue) const {
     const std::optional<Held> held = note_->held;
@@ -215,6 +222,7 @@ class Service::Follower {
       note_->held = held;
       co_await save_note(*folder_, *note_);
     } else {
+      if (before && !options_.at && held.position > before->position) co_await require_not_fenced(catalogue);
       co_await finally(step(*target, held), end_step());
     }
     status_.held = note_->held;

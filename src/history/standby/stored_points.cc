@@ -72,4 +72,13 @@ std::string describe_going_back(const Held& held) {
       format_time(held.time));
 }
 
+Task<bool> is_being_adopted(Bucket bucket, uint64_t sequence) {
+  try {
+    co_return (co_await read_label(bucket, static_cast<uint32_t>(sequence / kEraLength) + 1)).has_value();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) throw;
+    co_return false;  // has_gone_back() still keeps what such a commit brings.
+  }
+}
+
 }  // namespace varve::standby

@@ -36,4 +36,9 @@ bool is_lost(const Held& held, const GroupState& state);
 Task<bool> has_gone_back(Archive& archive, Catalogue newest, Held held);
 std::string describe_going_back(const Held& held);
 
+// Whether another cluster has begun to adopt the bucket. Its owner may commit for some seconds more, and
+// those writes are in no history. An adopter writes its label first, so it does see a catalogue that was
+// found before this says no.
+Task<bool> is_being_adopted(Bucket bucket, uint64_t sequence);
+
 }  // namespace varve::standby
