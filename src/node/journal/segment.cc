@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
@@ -42,6 +43,24 @@ std::vector<std::pair<size_t, size_t>> plan_reads(const std::vector<Place>& plac
     bytes += places[i].size;
   }
   return reads;
+}
+
+// Cuts a read that begins at the first of `places` into their bytes. A slice keeps its whole buffer alive, so
+// they are copied together unless they are most of it. A small read's buffer has whole blocks.
+void cut_out(const Bytes& read, std::span<const Place> places, std::span<Bytes> entries) {
+  size_t size = 0;
+  for (size_t i = 0; i < places.size(); ++i) {
+    const size_t skip = std::min<size_t>(places[i].offset - places.front().offset, read.size());
+    entries[i] = read.slice(skip, std::min<size_t>(places[i].size, read.size() - skip));
+    size += entries[i].size();
+  }
+  if (size >= read.size() / 4 * 3 && size >= kMaxSkip) return;
+  Buffer dense(size);
+  for (size_t at = 0; Bytes & entry : entries) {
+    copy_bytes(entry, dense.data() + at);
+    entry = dense.share(at, entry.size());
+    at += entry.size();
+  }
 }
 
 }  // namespace
@@ -172,6 +191,17 @@ Task<std::vector<Place>> Segment::locate(StreamId stream, Position first, Positi
   co_return places;
 }
 
+// How far the stretch that has `first` may be read, before a later one replaces it.
+Position Segment::last_unreplaced(StreamId stream, Position first) const {
+  Position last{UINT64_MAX};
+  for (const Stretch& stretch : std::views::reverse(stretches_)) {
+    if (stretch.stream != stream || stretch.last < first) continue;
+    if (stretch.first <= first) break;
+    last = std::min(last, stretch.first - 1);
+  }
+  return last;
+}
+
 Task<bool> Segment::has_appended(StreamId stream, Position position) {
   const std::vector<Place> places = co_await locate(stream, position, position);
   if (places.empty()) co_return false;
@@ -182,25 +212,25 @@ Task<bool> Segment::has_appended(StreamId stream, Position position) {
 
 Task<std::vector<Record>> Segment::read(StreamId stream, Position first, Position last, size_t max_bytes,
                                         ReadPace& pace) {
-  const std::vector<Place> places = co_await locate(stream, first, last);
+  const std::vector<Place> places =
+      co_await locate(stream, first, std::min(last, last_unreplaced(stream, first)));
   const auto reads = plan_reads(places, max_bytes);
-  std::vector<Bytes> contents(reads.size());
+  std::vector<Bytes> entries(reads.empty() ? 0 : reads.back().second);
   co_await parallel_for(reads.size(), kReadsInFlight, [&](size_t i) -> Task<> {
-    const uint64_t offset = places[reads[i].first].offset;
-    const uint64_t size = end_of(places[reads[i].second - 1]) - offset;
+    const auto [begin, end] = reads[i];
+    const uint64_t offset = places[begin].offset;
+    const uint64_t size = end_of(places[end - 1]) - offset;
     const auto room = co_await pace.admit(size);
-    contents[i] = co_await file().read(offset, size);
+    const Bytes content = co_await file().read(offset, size);
+    cut_out(content, std::span(places).subspan(begin, end - begin),
+            std::span(entries).subspan(begin, end - begin));
   });
   co_return co_await offload(Pool::kBrief, [&] {
     std::vector<Record> records;
-    for (size_t i = 0; i < reads.size(); ++i) {
-      for (size_t n = reads[i].first; n < reads[i].second; ++n) {
-        const size_t skip =
-            std::min<size_t>(places[n].offset - places[reads[i].first].offset, contents[i].size());
-        auto record = parse_record(info_.salt, places[n].offset, contents[i].slice(skip), stream, first + n);
-        if (!record) return records;
-        records.push_back(std::move(*record));
-      }
+    for (size_t i = 0; i < entries.size(); ++i) {
+      auto record = parse_record(info_.salt, places[i].offset, entries[i], stream, first + i);
+      if (!record) break;
+      records.push_back(std::move(*record));
     }
     return records;
   });

@@ -65,6 +65,7 @@ class Segment {
 
  private:
   Task<std::vector<Place>> locate(StreamId stream, Position first, Position last);
+  Position last_unreplaced(StreamId stream, Position first) const;
   Task<> rebuild_table();
 
   SegmentInfo info_;

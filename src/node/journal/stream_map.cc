@@ -15,13 +15,17 @@ void StreamMap::erase(Runs& runs, Position first, Position last) {
 
 void StreamMap::add(const Stretch& stretch, Pin segment) {
   Runs& runs = runs_[stretch.stream];
-  Run* tail = runs.empty() ? nullptr : &runs.rbegin()->second;
-  if (tail != nullptr && tail->segment == segment && !tail->is_unreadable &&
-      tail->last + 1 == stretch.first) {
-    tail->last = stretch.last;
-  } else {
+  auto after = runs.end();
+  if (!runs.empty() && runs.rbegin()->second.last >= stretch.first) {
     erase(runs, stretch.first, stretch.last);
-    runs.emplace(stretch.first, Run{stretch.last, std::move(segment)});
+    after = runs.upper_bound(stretch.last);
+  }
+  Run* before = after == runs.begin() ? nullptr : &std::prev(after)->second;
+  if (before != nullptr && before->segment == segment && !before->is_unreadable &&
+      before->last + 1 == stretch.first) {
+    before->last = stretch.last;
+  } else {
+    runs.emplace_hint(after, stretch.first, Run{stretch.last, std::move(segment)});
   }
   StreamExtent& extent = extents_[stretch.stream];
   extent = {runs.begin()->first, runs.rbegin()->second.last,
