@@ -7,9 +7,10 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
+#include "base/runtime/thread.h"
 #include "base/util/bytes.h"
+#include "base/util/error.h"
 #include "base/util/time.h"
 
 namespace varve::cli {
@@ -18,6 +19,15 @@ namespace {
 constexpr size_t kMostWaiting = 4 * kMiB;
 constexpr Duration kLinePatience = 50ms;
 constexpr Duration kLastPatience = 1s;
+
+// Not through stdio, whose lock the end of the process would wait for.
+void write_out(std::string_view rest) {
+  while (!rest.empty()) {
+    const ssize_t count = ::write(STDERR_FILENO, rest.data(), rest.size());
+    if (count < 0 && errno != EINTR) break;
+    rest.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+}
 
 // It is never destroyed, since its thread may be stuck in a write when the process ends.
 class Outlet {
@@ -29,6 +39,7 @@ class Outlet {
 
   void add(std::string_view line) {
     std::unique_lock lock(mutex_);
+    if (!ensure_a_thread()) return write_out(line);
     if (waiting_.size() > kMostWaiting) {
       ++dropped_;
       return;
@@ -45,7 +56,14 @@ class Outlet {
   }
 
  private:
-  Outlet() { std::thread(&Outlet::keep_writing, this).detach(); }
+  bool ensure_a_thread() {
+    try {
+      if (!has_thread_) start_thread([this] { keep_writing(); }).detach();
+    } catch (const Error&) {
+      return false;
+    }
+    return has_thread_ = true;
+  }
 
   bool is_idle() const { return waiting_.empty() && !is_writing_; }
 
@@ -58,12 +76,7 @@ class Outlet {
         text += fmt::format("{} lines were dropped, as nobody read them\n", std::exchange(dropped_, 0));
       is_writing_ = true;
       lock.unlock();
-      // Not through stdio, whose lock the end of the process would wait for.
-      for (std::string_view rest = text; !rest.empty();) {
-        const ssize_t count = ::write(STDERR_FILENO, rest.data(), rest.size());
-        if (count < 0 && errno != EINTR) break;
-        rest.remove_prefix(std::max<ssize_t>(count, 0));
-      }
+      write_out(text);
       lock.lock();
       is_writing_ = false;
       changed_.notify_all();
@@ -75,6 +88,7 @@ class Outlet {
   std::string waiting_;
   size_t dropped_ = 0;
   bool is_writing_ = false;
+  bool has_thread_ = false;
 };
 
 class Sink : public spdlog::sinks::base_sink<std::mutex> {

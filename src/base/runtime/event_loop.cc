@@ -143,6 +143,17 @@ struct EventLoop::State {
     });
   }
 
+  // So that no pool is left without a thread when another has taken all that the process may have. It is done
+  // at the first job, since threads inherit what the process has set by then.
+  void start_pools() {
+    try {
+      for (auto* pool : {&compute, &brief, &deferrable, &urgent, &blocking}) pool->value().ensure_a_thread();
+    } catch (const Error& refusal) {
+      fmt::print(stderr, "varve: {}\n", refusal.what());
+      std::_Exit(1);
+    }
+  }
+
   asio::io_context context{1};
   TimerQueue timers{context};
   std::vector<Callback> ready;
@@ -156,6 +167,7 @@ struct EventLoop::State {
   Signal stop;
 
   std::optional<SpareTime> spare_time;
+  bool has_threads = false;
   size_t cores = usable_cores();
   std::optional<ThreadPool> compute{std::in_place, "varve-compute", cores, kComputeNiceness};
   std::optional<ThreadPool> brief{std::in_place, "varve-brief", cores, kComputeNiceness};
@@ -259,6 +271,7 @@ void EventLoop::compute_in_spare_time() {
 }
 
 void EventLoop::submit(Pool pool, Callback job) {
+  if (!std::exchange(state_->has_threads, true)) state_->start_pools();
   if (pool == Pool::kUrgent) return state_->urgent->submit(std::move(job));
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
   const Duration offers = pool == Pool::kDeferrable ? SpareTime::kEagerOffers : SpareTime::kUsualOffers;

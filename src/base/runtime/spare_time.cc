@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/runtime/thread.h"
 #include "base/util/defer.h"
 
 namespace varve {
@@ -102,7 +103,7 @@ SpareTime::SpareTime() {
   action.sa_handler = offer_core;
   action.sa_flags = SA_RESTART;
   sigaction(SIGURG, &action, nullptr);
-  rescuer_ = std::thread([this] { rescue_starving(); });
+  rescuer_ = start_thread([this] { rescue_starving(); });
 }
 
 SpareTime::~SpareTime() {

@@ -1,14 +1,16 @@
 #include "clients/net/address_book.h"
 
 #include <netdb.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "base/runtime/sync.h"
+#include "base/runtime/thread.h"
+#include "base/util/error.h"
 
 namespace varve {
 namespace {
@@ -70,7 +72,13 @@ IpAddresses known_addresses(const std::string& host) {
   Entry& entry = book().entries[host];
   const bool is_due =
       entry.addresses.empty() || std::chrono::steady_clock::now() - entry.found_at > kFreshFor;
-  if (is_due && !std::exchange(entry.is_being_looked_up, true)) std::thread(refresh, host).detach();
+  if (!is_due || entry.is_being_looked_up) return entry.addresses;
+  try {
+    start_thread([host] { refresh(host); }).detach();
+    entry.is_being_looked_up = true;
+  } catch (const Error& refusal) {  // The next call tries again.
+    if (entry.addresses.empty()) spdlog::warn("looking up {}: {}", host, refusal.what());
+  }
   return entry.addresses;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/runtime/thread.h"
 #include "base/util/defer.h"
 #include "base/util/error.h"
 #include "base/util/token_bucket.h"
@@ -19,7 +20,7 @@ class HttpWorker {
     multi_.reset(curl_multi_init());
     invariant(initialised == CURLE_OK && multi_ != nullptr, "libcurl starts");
     curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, kKeptConnections);
-    thread_ = std::thread([this] { run(); });
+    thread_ = start_thread([this] { run(); });
   }
 
   ~HttpWorker() {

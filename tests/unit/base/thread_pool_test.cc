@@ -1,6 +1,12 @@
 #include "base/runtime/thread_pool.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <latch>
+
+#include "base/util/defer.h"
+#include "base/util/error.h"
 
 namespace varve {
 namespace {
@@ -25,6 +31,45 @@ TEST(ThreadPool, GivesEveryJobAThreadThoughItWakesFewAtOnce) {
     for (size_t i = 0; i < jobs; ++i) pool.submit([&await, submitted] { await(submitted, 1); });
     ASSERT_TRUE(await(submitted, 0));
   }
+}
+
+// No address space has room for such stacks.
+auto refuse_threads() {
+  pthread_attr_t usual;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_t huge;
+  pthread_attr_init(&huge);
+  pthread_attr_setstacksize(&huge, size_t{1} << 60);
+  pthread_setattr_default_np(&huge);
+  return Defer([usual] { pthread_setattr_default_np(&usual); });
+}
+
+TEST(ThreadPool, JobsWaitForTheThreadsThatExistWhenNoMoreMayStart) {
+  std::atomic<size_t> done = 0;
+  std::latch may_end(1);
+  {
+    ThreadPool pool("test", 64, 0);
+    const auto submit = [&](size_t jobs) {
+      for (size_t i = 0; i < jobs; ++i) {
+        pool.submit([&] {
+          may_end.wait();
+          ++done;
+        });
+      }
+    };
+    submit(8);
+    const auto refusing = refuse_threads();
+    EXPECT_NO_THROW(submit(100));
+    may_end.count_down();
+  }
+  EXPECT_EQ(done, 108U);
+}
+
+TEST(ThreadPool, BeingRefusedTheFirstThreadIsAnError) {
+  ThreadPool pool("test", 4, 0);
+  const auto refusing = refuse_threads();
+  EXPECT_THROW(pool.submit([] {}), Error);
+  EXPECT_TRUE(pool.is_idle());
 }
 
 }  // namespace
