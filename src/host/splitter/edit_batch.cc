@@ -23,17 +23,39 @@ uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()
 void AnswerLine::note_durable(uint64_t place) {
   std::unique_lock lock(mutex_);
   waiting_.at(place - first_).is_durable = true;
-  if (std::exchange(is_answering_, true)) return;
+  if (!std::exchange(is_answering_, true)) answer_due(lock, place);
+}
+
+std::optional<uint64_t> AnswerLine::pass_if_stuck() {
+  std::unique_lock lock(mutex_);
+  if (!prelude_ || !std::exchange(prelude_->was_seen, true) || std::exchange(prelude_->was_passed, true))
+    return std::nullopt;
+  const uint64_t caller = prelude_->caller;
+  answer_due(lock, std::nullopt);
+  return caller;
+}
+
+// Whoever passes a prelude takes the turn to answer over from its caller, and begins no prelude itself.
+void AnswerLine::answer_due(std::unique_lock<std::mutex>& lock, std::optional<uint64_t> caller) {
   const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().is_durable; };
-  while (is_next_due()) {
-    Waiting due;
+  while (is_next_due() || !due_.empty()) {
+    std::function<void()> prelude;
     for (; is_next_due(); waiting_.pop_front(), ++first_) {
-      std::ranges::move(waiting_.front().tickets, std::back_inserter(due.tickets));
-      if (waiting_.front().prelude) due.prelude = std::move(waiting_.front().prelude);
+      std::ranges::move(waiting_.front().tickets, std::back_inserter(due_));
+      if (waiting_.front().prelude) prelude = std::move(waiting_.front().prelude);
     }
+    if (prelude && caller && !prelude_) {
+      const Prelude& own = prelude_.emplace(Prelude{*caller});
+      lock.unlock();
+      prelude();
+      lock.lock();
+      const bool was_passed = own.was_passed;
+      prelude_.reset();
+      if (was_passed) return;
+    }
+    std::vector<nbd::Ticket> due = std::exchange(due_, {});
     lock.unlock();
-    if (due.prelude) due.prelude();
-    answer_all(due.tickets, nullptr);
+    answer_all(due, nullptr);
     lock.lock();
   }
   is_answering_ = false;

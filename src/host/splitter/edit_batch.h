@@ -30,6 +30,10 @@ class AnswerLine {
   // Any thread may call it. It blocks, and only one thread at a time is in a prelude.
   void note_durable(uint64_t place);
 
+  // If the prelude that the last call saw is still under way, answers go on without preludes until it ends.
+  // Returns the place whose note_durable() is stuck in it.
+  std::optional<uint64_t> pass_if_stuck();
+
   // For the oldest batch, once the primary is done with it. Returns the tickets that are left to answer.
   std::vector<nbd::Ticket> leave(uint64_t place);
 
@@ -42,10 +46,20 @@ class AnswerLine {
     bool is_durable = false;
   };
 
-  std::mutex mutex_;  // Guards the next three, and is never held while anything blocks.
+  struct Prelude {
+    uint64_t caller = 0;
+    bool was_seen = false;
+    bool was_passed = false;
+  };
+
+  void answer_due(std::unique_lock<std::mutex>& lock, std::optional<uint64_t> caller);
+
+  std::mutex mutex_;  // Guards all below, and is never held while anything blocks.
   std::deque<Waiting> waiting_;
   uint64_t first_ = 0;  // The place of the first of those.
   bool is_answering_ = false;
+  std::vector<nbd::Ticket> due_;    // They have left the line, and are answered next.
+  std::optional<Prelude> prelude_;  // The one that is under way.
 };
 
 struct EditBatch {

@@ -7,7 +7,6 @@ namespace varve::splitter {
 namespace {
 
 constexpr SealedKind kIntents{"varve intents", 1};
-constexpr Duration kPatience = 1s;
 
 // The file has two slots, so that a torn write leaves the one before. Most lists take only their first page.
 constexpr size_t kMostWrites = 512;
@@ -77,7 +76,7 @@ void Intents::note_acknowledged(WriteId write) {
 }
 
 Task<> Intents::wait_for(uint64_t number) {
-  for (const Instant end = now() + kPatience; is_due(number) && now() < end;)
+  for (const Instant end = now() + kPatienceWithState; is_due(number) && now() < end;)
     co_await changed_.wait_for(end - now());
   is_hanging_ = is_hanging_ || is_due(number);
 }

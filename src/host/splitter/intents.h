@@ -12,6 +12,9 @@
 
 namespace varve::splitter {
 
+// How long a write that the log has saved waits for a state directory that hangs.
+constexpr Duration kPatienceWithState = 1s;
+
 // One slot of the file.
 struct IntentList {
   Session session;

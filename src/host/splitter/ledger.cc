@@ -67,6 +67,13 @@ void Ledger::resize(uint64_t size) {
 
 Task<> Ledger::save() { co_await wait_until_saved(++version_); }
 
+Task<> Ledger::try_to_save() {
+  const uint64_t failures = failures_;
+  const uint64_t version = begin_save();
+  while (!has_saved(version) && failures_ == failures && saving_for() < kPatienceWithState)
+    co_await changed_.wait_for(kPatienceWithState - saving_for());
+}
+
 uint64_t Ledger::begin_save() {
   changed_.notify();
   return wanted_ = ++version_;
@@ -102,6 +109,7 @@ Task<> Ledger::keep_saving() {
     Note saving = note_;
     saving.saved_at = std::max(note_.saved_at, runtime().wall_time());  // The clock may have been set back.
     saved_max_stall_ = saved_max_stall_ || saving.max_stall;
+    saving_since_ = now();
     try {
       co_await stored_.save(saving);
       saved_max_stall_ = saving.max_stall.has_value();
@@ -113,6 +121,7 @@ Task<> Ledger::keep_saving() {
       ++failures_;
       wanted_ = saved_;
     }
+    saving_since_.reset();
     changed_.notify();
   }
 }

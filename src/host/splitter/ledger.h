@@ -24,6 +24,12 @@ class Ledger {
   const Note& note() const { return note_; }
   Task<> save();
 
+  // The same, but it returns at a failure too, and once any save has taken kPatienceWithState.
+  Task<> try_to_save();
+
+  // How long the save that is under way has taken.
+  Duration saving_for() const { return now() - saving_since_.value_or(now()); }
+
   // Saves it in the background. Pass the result to has_saved().
   uint64_t begin_save();
   bool has_saved(uint64_t version) const { return saved_ >= version; }
@@ -75,6 +81,7 @@ class Ledger {
   uint64_t version_ = 0;  // Of what is in memory.
   uint64_t wanted_ = 0;
   uint64_t saved_ = 0;
+  std::optional<Instant> saving_since_;
   uint64_t failures_ = 0;
   std::exception_ptr failure_;
   Signal changed_;

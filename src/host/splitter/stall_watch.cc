@@ -40,6 +40,8 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
   const auto period = [&] { return note.max_stall ? kLookEvery : kLookOnlyToWarnEvery; };
   for (;; co_await sleep_for(replica.host.cluster.beat().until_next(period()))) {
     if (now() - std::exchange(looked, now()) > kSuspension) woke = now();
+    if (std::min(replica.ledger.saving_for(), now() - woke) > kWorthAWarning)  // The next checkpoint ends it.
+      replica.note_trouble(Trouble::kState, "its state directory takes no writes: it hangs");
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();
     if (!since || replica.path.failure()) continue;

@@ -2,7 +2,8 @@
 // the note, so that the next start can tell when the nodes or the primary lack that write. It may lag, and
 // never leads.
 //
-// One file gets it before the application does, which outlasts a kill. Another is synced within 200 ms.
+// One file gets it before the application does, which outlasts a kill, unless the state directory fails or
+// hangs. Another is synced within 200 ms.
 #pragma once
 
 #include "base/io/disk.h"

@@ -50,6 +50,7 @@ WritePath::WritePath(Primary& primary, Ledger& ledger, Sentry& sentry)
     : primary_(primary), ledger_(ledger), sentry_(sentry) {
   applier_.spawn(keep_applying());
   applier_.spawn(keep_ending());
+  applier_.spawn(keep_passing_hung_tally());
 }
 
 Task<> WritePath::submit(Edit edit) {
@@ -104,7 +105,9 @@ void WritePath::append(Change& change, std::span<const Change> earlier) {
 }
 
 Task<> WritePath::settle() {
-  for (const uint64_t target = submitted_; ended_ < target;) co_await advanced_.wait();
+  for (const uint64_t target = submitted_; ended_ < target; co_await advanced_.wait()) {
+    if (failure_ && queue_.front().state == State::kUnsaved) throw Error(*failure_);
+  }
 }
 
 void WritePath::log_to(Attachment& log) {
@@ -168,6 +171,7 @@ void WritePath::fail(const Error& reason) {
     answer_all({&change.ticket, 1}, &reason);
     change.edit.record.payload = {};
   }
+  advanced_.notify();
 }
 
 std::optional<uint64_t> WritePath::logging_period() const {
@@ -259,11 +263,8 @@ Task<> WritePath::prepare_for(size_t count) {
     any_alone = true;
   }
   if (any_alone) co_await ledger_.get_ahead();
-  try {
-    if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.save();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // Checkpoints report it. The next start then goes by when the log last heard this splitter.
-  }
+  // If that fails or hangs, the next start goes by when the log last heard this splitter.
+  if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.try_to_save();
 }
 
 void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
@@ -309,6 +310,20 @@ Task<> WritePath::keep_ending() {
     ++changes_to_sync_;
     if (error) co_await deliver(sync(), Promise<>());  // It fails the path if it was a sync that failed.
     end_batch(error);
+  }
+}
+
+// The thread that has made a batch durable writes the tally, and may never come back from that.
+Task<> WritePath::keep_passing_hung_tally() {
+  while (true) {
+    while (flights_.empty()) co_await begun_.wait();
+    co_await sleep_until(
+        std::max(queue_.front().arrived + kPatienceWithState, now() + kPatienceWithState / 20));
+    if (queue_.empty() || now() < queue_.front().arrived + kPatienceWithState) continue;
+    const std::optional<uint64_t> stuck = line_->pass_if_stuck();
+    for (const Flight& flight : flights_) {
+      if (flight.place == stuck) flight.outcome.set();
+    }
   }
 }
 

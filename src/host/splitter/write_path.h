@@ -36,7 +36,7 @@ class WritePath {
     upset_at_ = now();
   }
 
-  // Returns once the changes submitted so far have ended.
+  // Returns once the changes submitted so far have ended. Throws if fail() has dropped one.
   Task<> settle();
 
   // `log` must live until unlink(). Changes that wait are appended to it.
@@ -146,6 +146,7 @@ class WritePath {
   void begin_batch(size_t count, std::exception_ptr failure);
   Tally::SharedCount count_after(const Change& last) const;
   Task<> keep_ending();
+  Task<> keep_passing_hung_tally();
   void end_batch(const std::optional<Error>& error);
   void record_failure(std::span<const Edit> edits);
   void note_applied(std::span<const Change> changes, bool were_made);
