@@ -22,8 +22,7 @@ class PatientStore : public ReadingStore {
   Task<std::optional<Bytes>> read(ReadObjectRequest request) override;
 
   template <class Answer>
-  Task<Answer> keep_asking(std::string key, std::function<Task<Answer>()> ask);
-  Task<bool> answers_beside(std::string key);
+  Task<Answer> keep_asking(std::function<Task<Answer>()> ask);
 
   ObjectStore& store_;
   ClusterClient* cluster_;

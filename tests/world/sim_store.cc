@@ -75,6 +75,16 @@ struct SimStore::Server {
     if (world.chance(faults.errors)) throw Error(ErrorCode::kUnavailable, "the store answered 503 SlowDown");
   }
 
+  bool meets_rot(const std::string& key, Range part) const {
+    const uint64_t block = faults.guarded_block;
+    if (block == 0 || !uploaded.contains(key)) return false;
+    const std::string_view sound = uploaded.at(key).text();
+    const std::string_view found = objects.at(key).text();
+    const uint64_t first = part.offset / block * block;
+    const uint64_t length = ((part.end() + block - 1) / block * block) - first;
+    return sound.size() != found.size() || sound.substr(first, length) != found.substr(first, length);
+  }
+
   void apply(const std::string& key, const std::optional<Bytes>& content) {
     if (observer) observer(key, content);
     while (!unlisted.empty() && unlisted.front().when + faults.list_delay <= world.now())
@@ -210,6 +220,8 @@ class SimStore::Client : public ObjectStore {
   Task<std::optional<Bytes>> read(std::string key, std::optional<uint64_t> offset, uint64_t length) {
     ++server().counters.gets;
     co_await server().begin_read(machine_);
+    if (server().faults.throttled.contains(key))
+      throw Error(ErrorCode::kUnavailable, "the store answered 503 SlowDown");
     std::optional<Bytes> part;
     if (const auto found = server().objects.find(key); found != server().objects.end()) {
       if (server().faults.archived.contains(key))
@@ -217,6 +229,9 @@ class SimStore::Client : public ObjectStore {
       const uint64_t size = found->second.size();
       const uint64_t start = offset ? std::min(*offset, size) : size - std::min(length, size);
       part = found->second.slice(start, std::min(length, size - start));
+      if (server().meets_rot(key, {start, part->size()}))
+        throw ObjectRefused(
+            Error(ErrorCode::kUnavailable, "the store answered 503 SlowDownRead for {}", key));
     }
     uint64_t left = part ? part->size() : 0;
     server().counters.downloaded_bytes += left;

@@ -21,7 +21,10 @@ struct StoreFaults {
   double errors = 0;      // The share of calls that throw. Half of such puts and removes land all the same...
   Duration late = 60s;    // ...up to this much later.
   double duplicates = 0;  // The share of good puts and removes that land once more, as late as that.
-  std::set<std::string> archived;  // Keys that it refuses to send while it has them.
+  std::set<std::string> archived;   // Keys that it refuses to send while it has them.
+  std::set<std::string> throttled;  // Keys of which it says nothing, not even whether it has them.
+  uint64_t guarded_block =
+      0;  // If set, it refuses a read that touches a rotten block of this size, like MinIO.
   bool verifies_in_place = false;
   Duration list_delay{};  // Listings miss the puts and removes of this long ago.
 };

@@ -1,5 +1,6 @@
-// The store has the object and will not send it, though it answers about others: it has found the object
-// rotten, or has archived it. That may pass.
+// The store keeps refusing this object, though it sends others: it has found the object rotten, or has
+// archived it. That is damage to every reader. But the object may be sound and come back, so it is never
+// taken for absent, and nothing deletes it on the strength of this.
 #pragma once
 
 #include "base/util/error.h"
@@ -8,7 +9,7 @@ namespace varve {
 
 class ObjectRefused : public Error {
  public:
-  explicit ObjectRefused(const Error& cause) : Error(cause) {}
+  explicit ObjectRefused(const Error& cause) : Error(ErrorCode::kDamaged, "{}", cause.what()) {}
 };
 
 }  // namespace varve

@@ -14,6 +14,7 @@ namespace {
 
 constexpr const char* kScratchKey = "doctor/verify";  // Its uploads are never completed.
 constexpr size_t kCopiesAtOnce = 32;
+constexpr uint64_t kLargestWithoutRanges = 5 * kMiB;  // Amazon may refuse to copy a range of such an object.
 constexpr Duration kUploadIsLeftAfter = 30min;
 constexpr Duration kAskAgainAfter = 1h;
 constexpr Duration kCopyAgainAfter = 10min;
@@ -165,6 +166,7 @@ Task<std::optional<uint64_t>> S3Store::verify_by_copy(std::string key, std::stri
               .query = {{"partNumber", "1"}, {"uploadId", upload}},
               .urgency = Urgency::kData,
               .expected_errors = {"NoSuchKey", "NoSuchUpload"}};
+  if (size <= kLargestWithoutRanges) copy.expected_errors.emplace_back("InvalidRequest");
   copy.headers["x-amz-copy-source"] =
       fmt::format("/{}/{}", session_->bucket(), uri_encode(session_->prefix() + key, "/"));
   copy.headers["x-amz-copy-source-range"] = fmt::format("bytes=0-{}", size - 2);

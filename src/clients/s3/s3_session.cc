@@ -17,9 +17,6 @@ constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
 
-constexpr int kRoundsOfProof = 12;
-constexpr size_t kMostRefusedKeys = 1000;
-
 struct S3Problem {
   std::string code;
   std::string message;
@@ -283,6 +280,7 @@ Task<> S3Store::Session::call(S3Call call) {
       judge(call, response);
       note_date(response, began);
       budget_.earn();
+      has_met_bucket_ = true;
       co_return;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
@@ -305,41 +303,6 @@ Task<std::optional<Error>> S3Store::Session::try_once(S3Call call) {
     co_return error;
   }
   co_return std::nullopt;
-}
-
-// It asks in turn for a key beside the object, which a throttle would hit too, and for the object. Whatever
-// share of its calls a store fails, it alternates like that by chance less than once in 4^kRoundsOfProof.
-Task<bool> S3Store::Session::is_refused_alone(const S3Call& call) {
-  const S3Call beside{.key = call.key + "-probe", .urgency = call.urgency, .expected_errors = {"NoSuchKey"}};
-  const Instant began = now();
-  for (int round = 0; round < kRoundsOfProof; ++round) {
-    if (co_await try_once(beside)) co_return false;
-    if (!co_await try_once(call) || last_silence_ >= began) co_return false;
-  }
-  co_return true;
-}
-
-Task<> S3Store::Session::read(S3Call call) {
-  std::optional<Error> failure;
-  if (refused_.contains(call.key)) {
-    failure = co_await try_once(call);
-    if (!failure) {
-      refused_.erase(call.key);
-      co_return;
-    }
-    if (co_await is_refused_alone(call)) throw ObjectRefused(*failure);
-  }
-  const Instant began = now();
-  try {
-    co_return co_await this->call(call);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable || last_silence_ >= began) throw;
-    failure = error;
-  }
-  if (!co_await is_refused_alone(call)) throw Error(*failure);
-  if (refused_.size() >= kMostRefusedKeys) refused_.clear();
-  refused_.insert(call.key);
-  throw ObjectRefused(*failure);
 }
 
 StoreTraffic S3Store::Session::traffic() const {

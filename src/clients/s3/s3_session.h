@@ -3,8 +3,8 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <pugixml.hpp>
-#include <set>
 
 #include "base/util/error.h"
 #include "clients/net/http.h"
@@ -49,6 +49,8 @@ class S3Store::Session {
   Task<> call(S3Call call);
   // As call(), for an object's content. Throws ObjectRefused for a failure that is that object's own.
   Task<> read(S3Call call);
+  // The store has sent bytes of this object, so it can later show whether the store sends any.
+  void note_sent(const std::string& key);
 
   bool take_keys(const S3Options& fresh);
 
@@ -65,6 +67,8 @@ class S3Store::Session {
 
  private:
   Task<std::optional<Error>> try_once(S3Call call);
+  bool was_refused(const std::string& key) const;
+  Task<bool> withholds_all_others(const S3Call& call);
   Task<bool> is_refused_alone(const S3Call& call);
   Task<HttpResponse> send(const S3Call& call, unsigned stalls);
   Task<HttpResponse> send_by_any_route(HttpRequest request);
@@ -87,8 +91,10 @@ class S3Store::Session {
   bool may_ask_before_sending_ = true;  // Some proxies refuse "Expect: 100-continue".
   uint64_t requests_ = 0;
   std::optional<StoreDate> last_date_;
-  Instant last_silence_ = Instant::min();  // When a request last got no answer at all.
-  std::set<std::string> refused_;          // Keys that are not worth a call's whole patience.
+  Instant last_silence_ = Instant::min();   // When a request last got no answer at all.
+  std::map<std::string, Instant> refused_;  // Keys that are not worth a call's whole patience.
+  std::vector<std::string> witnesses_;      // See note_sent().
+  bool has_met_bucket_ = false;
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
   std::array<Semaphore, 3> lanes_{Semaphore(480), Semaphore(480), Semaphore(32)};

@@ -99,6 +99,7 @@ Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, U
     content.reset();
     co_await session_->read(call);
   }
+  if (content && !content->empty() && version.id.empty()) session_->note_sent(call.key);
   co_return content;
 }
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "clients/s3/object_refused.h"
+#include "clients/s3/answers.h"
 #include "node/catalogue/condemned.h"
 #include "stored/catalogue/layout.h"
 #include "stored/pack/pack_file.h"
@@ -37,16 +37,8 @@ Task<KeysById> load_needed_objects(Kv& kv) {
 
 }  // namespace
 
-// One that the store refuses to send is there. A check's store calls that damage.
 Task<bool> has_object(Bucket bucket, std::string key) {
-  try {
-    co_return (co_await bucket.store.get_tail(std::move(key), 1, Urgency::kMetadata)).has_value();
-  } catch (const ObjectRefused&) {
-    co_return true;
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDamaged) throw;
-  }
-  co_return true;
+  co_return co_await look_for(bucket.store, std::move(key)) != Lookup::kAbsent;
 }
 
 Task<KeysById> find_missing(NewObjects objects, std::function<Task<bool>(std::string key)> has) {

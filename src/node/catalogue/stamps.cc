@@ -2,7 +2,6 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
-#include "clients/s3/object_refused.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -45,8 +44,7 @@ Task<Stamps> renew_stamps(const Bucket& bucket, uint64_t cluster, Stamps stamps,
 }
 
 bool is_unreadable_label(const Error& error) {
-  return error.code() == ErrorCode::kFailed || error.code() == ErrorCode::kDamaged ||
-         dynamic_cast<const ObjectRefused*>(&error) != nullptr;
+  return error.code() == ErrorCode::kFailed || error.code() == ErrorCode::kDamaged;
 }
 
 Task<std::optional<Label>> find_label(const Bucket& bucket, std::string key) {

@@ -95,7 +95,7 @@ Task<ObjectSet> find_lasting_packs(const Collector::Parts& parts, const std::vec
   });
   ObjectSet lasting = named.packs();
   co_await for_each_object(named.packs(), 128, [&](PackId pack) -> Task<> {
-    if (co_await parts.bucket.store.get(hollow_note_key(pack), Urgency::kMetadata)) lasting.remove(pack);
+    if (co_await has_hollow_note(parts.bucket.store, pack)) lasting.remove(pack);
   });
   co_return lasting;
 }

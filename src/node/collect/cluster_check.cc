@@ -9,13 +9,14 @@
 #include "node/collect/old_checkpoints.h"
 #include "node/collect/rebuild.h"
 #include "node/collect/roots.h"
+#include "node/collect/salvaged_pack.h"
+#include "node/collect/versions.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGroupsAtOnce = 32;  // Each is a few round trips.
-constexpr size_t kMaxRebuilds = 32;
-constexpr int kMaxRounds = 10;  // A page hides segments, those hide packs, and packs hide their bases.
+constexpr int kMaxRounds = 10;        // A page hides segments, those hide packs, and packs hide their bases.
 constexpr Duration kPatience = 15s;
 
 void take_end(const Damage& earlier, SpoiledPoints& spoiled) {
@@ -191,13 +192,14 @@ class ClusterCheck {
   // has it may have been away.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
     if (id == kLostPack) co_return co_await link(damage);
-    if (co_await put_back_from_nodes(parts_, id, damage.key)) {
-      damage.cure = "It was stored again from a node's copy, so no point is spoiled.";
-    } else if (damage.key == pack_key(id) && co_await rebuild(id, known)) {
-      damage.cure = "It was stored again from the journals, so no point is spoiled.";
-    } else {
-      co_return false;
-    }
+    // A node has only a pack's first version, whose bases may be gone once there has been a later one.
+    const bool has_later_versions = co_await last_version(parts_.kv, id) > 0;
+    bool is_put_back = !has_later_versions && co_await put_back_from_nodes(parts_, damage.key);
+    const bool is_rebuilt = !is_put_back && damage.key == pack_key(id) && co_await rebuild(id, known);
+    if (has_later_versions && !is_rebuilt) is_put_back = co_await put_back_from_nodes(parts_, damage.key);
+    if (!is_put_back && !is_rebuilt) co_return false;
+    damage.cure = fmt::format("It was stored again from {}, so no point is spoiled.",
+                              is_rebuilt ? "the journals" : "a node's copy");
     damage.spoils.clear();
     has_uncovered_more_ = true;
     if (!replacements_.has_begun(id)) co_await clear_damage(parts_.kv, id);
@@ -218,16 +220,23 @@ class ClusterCheck {
     co_return true;
   }
 
+  Task<OtherLosses> survey_losses(const std::map<PackId, Damage>& known) {
+    ObjectSet packs;
+    for (const PackId pack : checker_.unreadable_packs()) packs.add(pack);
+    for (const auto& [pack, damage] : checker_.damaged_packs()) packs.add(pack);
+    const Roots roots = co_await load_roots(parts_.kv);
+    OtherLosses losses;
+    losses.salvageable = co_await find_salvageable(parts_, roots.catalogues, std::move(packs));
+    for (const auto& [object, damage] : known) {
+      if (damage.is_checked) losses.long_lost.add(object);
+    }
+    co_return losses;
+  }
+
   Task<bool> rebuild(PackId pack, const std::map<PackId, Damage>& known) {
-    // Counted apart, so that packs which are lost for good take no new loss's turn.
-    size_t& count = known.contains(pack) && known.at(pack).is_checked ? retries_ : rebuilds_;
-    if (!rebuilt_.contains(pack) && ++count <= kMaxRebuilds) {
-      ObjectSet long_lost;
-      for (const auto& [object, damage] : known) {
-        if (damage.is_checked) long_lost.add(object);
-      }
-      const ObjectSet stored =
-          co_await rebuild_from_journals(parts_, pack, std::move(long_lost), replacements_);
+    if (!losses_) losses_ = co_await survey_losses(known);
+    if (!rebuilt_.contains(pack) && losses_->salvageable.contains(pack)) {
+      const ObjectSet stored = co_await rebuild_from_journals(parts_, pack, *losses_, replacements_);
       rebuilt_ += stored;
     }
     co_return rebuilt_.contains(pack);
@@ -242,8 +251,7 @@ class ClusterCheck {
   Checker checker_;
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
-  size_t rebuilds_ = 0;
-  size_t retries_ = 0;
+  std::optional<OtherLosses> losses_;
   ObjectSet rebuilt_;
   Replacements replacements_{parts_.bucket};
   bool has_uncovered_more_ = false;

@@ -35,8 +35,8 @@ constexpr Duration kListAllEvery = 24h;
 Needs::Settings settings_of_needs(const Collection::Settings& settings) {
   constexpr std::array kUpkeep = {Upkeep::kLazy, Upkeep::kExact, Upkeep::kPretend, Upkeep::kNone,
                                   Upkeep::kLazy};
-  return {kUpkeep.at(static_cast<size_t>(settings.kind)), settings.scrub_share, settings.looks_inside_packs,
-          settings.kind != kDryRun};
+  return {kUpkeep.at(static_cast<size_t>(settings.kind)), settings.scrubs_timeline,
+          settings.looks_inside_packs, settings.kind != kDryRun};
 }
 
 Task<Thinned> ask_to_thin(ClusterClient& cluster, std::string group, ThinRequest request) {
@@ -218,7 +218,8 @@ Task<> Collection::sweep(Roots roots, const CondemnedObjects& condemned_before) 
   ObjectSet condemning = doomed_;
   condemning += to_hollow;
   co_await condemned_.add(std::move(condemning));
-  std::vector<std::string> keys = co_await stock_.find_superseded(report_);
+  ObjectSet kept = co_await load_packs_with_kept_versions(parts_.kv);
+  std::vector<std::string> keys = co_await stock_.find_superseded(std::move(kept), report_);
   if (!garbage_.empty() || to_hollow.size() > 0) {
     // From here on no commit can begin to need any of those. Some may have begun since the first mark.
     const uint64_t lost = needs_.lost().size();
@@ -264,20 +265,17 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
     // A pack that was already being hollowed has kept what an earlier collection needed of it.
     has_more_ = has_more_ || (met_earlier_jobs_ && dispatcher_.pending().size() == 0);
     co_await reenter(dispatcher_.outdated());
-  } else {
-    const PackId before = status.scrubbed_until;
-    co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
-    if (status.scrubbed_until < before) status.last_whole_scrub = runtime().wall_time();
-    if (status.scrubbed_until > before && !status.scrubbing_since)
-      status.scrubbing_since = runtime().wall_time();
+  } else if (settings_.kind == kRoutine) {
+    co_await dispatcher_.scrub(settings_.scrub_share, status);
   }
-  status.scrubbed += dispatcher_.scrubbed();
-  std::set<PackId> suspects = dispatcher_.damaged();
-  suspects.merge(to_check_);
+  dispatcher_.note_scrubbed(status);
+  std::set<PackId> suspects = to_check_;
   if (stock_.has_listed_all()) {
     ObjectSet expected = needed;
     expected -= needs_.unread();
-    for (const auto& [object, what] : damage) expected.remove(object);
+    for (const auto& [object, known] : damage) {
+      if (is_of_a_missing_object(known) || stock_.listed().contains(object)) expected.remove(object);
+    }
     co_await record_damage(co_await compare_listing(std::move(expected)));
     status.listed_until = marked_at_;
   }

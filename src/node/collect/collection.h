@@ -28,7 +28,8 @@ class Collection {
     double scrub_share = 0;          // Of all that is stored.
     ObjectSet accepted_losses;       // As CollectRequest's.
     Economy economy;
-    bool counts_on_upkeep_node = false;  // That economy's downloads are free for its sake.
+    bool counts_on_upkeep_node = false;            // That economy's downloads are free for its sake.
+    std::function<bool(GroupId)> scrubs_timeline;  // If set: whether to read all of that group's.
   };
 
   // `doing` is kept up to date.

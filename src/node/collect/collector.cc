@@ -16,7 +16,7 @@
 #include "node/collect/pace.h"
 #include "node/collect/pack_queue.h"
 #include "node/collect/read_back.h"
-#include "node/collect/refusals.h"
+#include "node/collect/scrub_pass.h"
 #include "node/collect/trace.h"
 #include "node/collect/turn.h"
 
@@ -59,10 +59,8 @@ CollectReport& operator+=(CollectReport& report, CollectReport later) {
 class NodeCollector : public Collector {
  public:
   explicit NodeCollector(const Parts& parts)
-      : ordered_store_(parts.link.store(Purpose::kOrdered)),
-        routine_store_(parts.link.store(Purpose::kRoutine)),
-        parts_(reading_from(ordered_store_, parts)),
-        routine_(reading_from(routine_store_, parts)),
+      : parts_(reading_from(parts.link.store(Purpose::kOrdered), parts)),
+        routine_(reading_from(parts.link.store(Purpose::kRoutine), parts)),
         cluster_(parts_.rpc, {parts_.directory.address_of(parts_.self)}),
         pins_(parts_.kv),
         condemned_(parts_.kv),
@@ -329,6 +327,7 @@ class NodeCollector : public Collector {
 
   // Each node counts from when it saw the last collection end, so no clocks are compared.
   Task<> collect_when_due() {
+    if (pack_queue_.take_alarm()) co_await heal({.met_damage = true});  // While the journals may have it.
     if (!is_due()) co_return;
     co_await hear_of_last();
     if (!is_due()) co_return;
@@ -365,16 +364,20 @@ class NodeCollector : public Collector {
             static_cast<double>(status.looked_at_bytes);
     const Duration since_scrub = std::max<Duration>(pause_after(status) + status.took, now() - routine_seen_);
     settings.scrub_share = std::min(to_seconds(since_scrub) / to_seconds(kScrubCycle), 1.0);
+    settings.scrubs_timeline = [after = status.timelines_scrubbed_at.value_or(time), time](GroupId group) {
+      return is_timelines_turn(group, after, time);
+    };
     ++status.routines;
     std::string doing;
     Findings findings;
     try {
       co_await make_room_and_collect(settings, status, doing);
+      status.timelines_scrubbed_at = time;
     } catch (const Error& error) {
       note_failure(status, error);
       findings.met_damage = error.code() == ErrorCode::kDamaged;
     }
-    findings.suspects = std::exchange(status.suspects, {});
+    findings.suspects = status.suspects;
     co_await save(std::move(status));
     co_return findings;
   }
@@ -394,10 +397,19 @@ class NodeCollector : public Collector {
     std::string doing;
     for (const std::string& group : groups)
       co_await check_and_heal(routine_, cluster_, group, false, findings.suspects, doing);
+    putting_off.cancel();
+    co_await clear_suspects(std::move(findings.suspects));
   }
 
-  RefusalsAsDamage ordered_store_;
-  RefusalsAsDamage routine_store_;
+  // Only once a check has ended, and so has put on record what it found of them.
+  Task<> clear_suspects(std::set<PackId> checked) {
+    while (!checked.empty()) {
+      auto status = co_await load_status();
+      std::erase_if(status.value.suspects, [&](PackId pack) { return checked.contains(pack); });
+      if (co_await replace(parts_.kv, std::string(kStatusKey), status.revision, status.value)) co_return;
+    }
+  }
+
   Parts parts_;  // For what a person has asked for.
   Parts routine_;
   ClusterClient cluster_;

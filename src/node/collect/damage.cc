@@ -17,6 +17,12 @@ Task<std::map<PackId, Damage>> load_damage(Kv& kv) {
   co_return all;
 }
 
+Task<std::optional<Damage>> load_damage(Kv& kv, PackId object) {
+  const std::optional<KvEntry> entry = co_await kv.get(key_of(object));
+  if (!entry) co_return std::nullopt;
+  co_return decode<DamageRecord>(entry->value).second;
+}
+
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
   std::set<std::string> groups;
   for (const auto& [object, damage] : co_await load_damage(kv)) {
@@ -63,9 +69,14 @@ Task<Spoiled> load_spoiled(Kv& kv, std::string group) {
   co_return spoiled_by(co_await load_damage(kv), group);
 }
 
+bool is_of_a_missing_object(const Damage& damage) {
+  return damage.what.ends_with("is missing from the store");
+}
+
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
   const auto before = co_await load<DamageRecord>(kv, key_of(pack));
-  damage.is_checked = damage.is_checked || before.value.second.is_checked;
+  const bool is_worse = is_of_a_missing_object(damage) && !is_of_a_missing_object(before.value.second);
+  damage.is_checked = damage.is_checked || (before.value.second.is_checked && !is_worse);
   damage.stand_ins.insert(before.value.second.stand_ins.begin(), before.value.second.stand_ins.end());
   std::ranges::copy_if(
       before.value.second.spoils, std::back_inserter(damage.spoils),

@@ -4,7 +4,9 @@
 
 #include <cmath>
 
+#include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "node/collect/scrub_pass.h"
 
 namespace varve {
 namespace {
@@ -19,7 +21,7 @@ constexpr Duration kLongestPause = 2s;
 Task<> PackDispatcher::exchange(std::vector<PackQueueRequest> requests) {
   requests.resize(nodes_.size());
   pending_ = {};
-  left_to_scrub_ = 0;
+  left_to_scrub_ = {};
   is_any_at_work_ = false;
   co_await parallel_for(nodes_.size(), nodes_.size(), [&](size_t index) -> Task<> {
     try {
@@ -28,7 +30,8 @@ Task<> PackDispatcher::exchange(std::vector<PackQueueRequest> requests) {
       const ObjectSet pending(state.pending);
       pending_ += pending;
       is_any_at_work_ = is_any_at_work_ || (pending.size() > 0 && !state.waits_for_uplink);
-      left_to_scrub_ += state.left_to_scrub;
+      left_to_scrub_ += ObjectSet(state.left_to_scrub);
+      for (const PackId pack : state.verdicts) verdicts_.add(pack);
       scrubbed_ += state.scrubbed;
       damaged_.merge(state.damaged);
       for (const Hollowed& result : state.hollowed) note(result);
@@ -83,22 +86,36 @@ Task<> PackDispatcher::wait_until_hollowed() {
   }
 }
 
-Task<> PackDispatcher::scrub(double share, PackId& until, const std::map<PackId, Damage>& known) {
-  const ObjectSet& packs = table_.packs();
-  auto left = static_cast<uint64_t>(std::ceil(share * static_cast<double>(packs.size())));
-  if (nodes_.empty() || left_to_scrub_ > left) co_return;
+void PackDispatcher::note_scrubbed(CollectorStatus& status) {
+  for (const PackId pack : std::exchange(damaged_, {})) {
+    if (status.suspects.size() >= CollectorStatus::kMostSuspects) {
+      verdicts_.remove(pack);
+    } else if (table_.packs().contains(pack)) {
+      status.suspects.insert(pack);
+    }
+  }
+  status.scrubbed += std::exchange(scrubbed_, {});
+  if (ScrubPass(status, table_.packs()).hear(std::exchange(verdicts_, {})))
+    status.last_whole_scrub = runtime().wall_time();
+}
+
+Task<> PackDispatcher::scrub(double share, CollectorStatus& status) {
+  if (nodes_.empty()) co_return;
+  note_scrubbed(status);
+  ScrubPass pass(status, table_.packs());
+  const auto count = static_cast<uint64_t>(std::ceil(share * static_cast<double>(table_.packs().size())));
+  if (left_to_scrub_.size() <= count) co_await offload(Pool::kCompute, [&] { pass.take(count); });
+  ObjectSet packs = pass.awaited();
+  packs -= left_to_scrub_;
+  if (packs.size() > 0 && !status.scrubbing_since) status.scrubbing_since = runtime().wall_time();
   std::vector<PackQueueRequest> requests(nodes_.size());
   size_t turn = runtime().random() % nodes_.size();
   for (const uint64_t writer : packs.writers()) {
-    if (writer < until.writer || left == 0) continue;
     for (const PackId pack : packs.of_writer(writer)) {
-      if (pack <= until || known.contains(pack) || left == 0) continue;
-      const PackFacts& facts = *table_.find(until = pack);
+      const PackFacts& facts = *table_.find(pack);
       requests[turn++ % nodes_.size()].scrub.push_back({pack, facts.version, facts.size});
-      --left;
     }
   }
-  if (left > 0) until = {};
   co_await exchange(std::move(requests));
 }
 

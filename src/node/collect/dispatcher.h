@@ -15,11 +15,8 @@ class PackDispatcher {
   Task<> hear_news() { return exchange({}); }
   const ObjectSet& pending() const { return pending_; }
 
-  // Packs in which the scrub has found damage, and those of which the table's facts have proved old.
-  const std::set<PackId>& damaged() const { return damaged_; }
+  // Packs of which the table's facts have proved old.
   const ObjectSet& outdated() const { return outdated_; }
-
-  const Scrubbed& scrubbed() const { return scrubbed_; }
 
   // The packs must be condemned, and their cells marked since then.
   Task<> hand_out(std::vector<HollowJob> jobs);
@@ -27,8 +24,11 @@ class PackDispatcher {
   // Returns when no node has a pack left to hollow, or all that have wait for the uplink.
   Task<> wait_until_hollowed();
 
-  // Hands out that share of the packs, from after `until`, which it moves on.
-  Task<> scrub(double share, PackId& until, const std::map<PackId, Damage>& known);
+  // Hands out the scrub's next share of the packs, and those that it awaits and no node has any more.
+  Task<> scrub(double share, CollectorStatus& status);
+
+  // Enters the results that it has heard. What is damaged becomes a suspect in the same step.
+  void note_scrubbed(CollectorStatus& status);
 
  private:
   Task<> exchange(std::vector<PackQueueRequest> requests);
@@ -42,7 +42,8 @@ class PackDispatcher {
   ObjectSet outdated_;
   std::set<PackId> damaged_;
   Scrubbed scrubbed_;
-  uint64_t left_to_scrub_ = 0;
+  ObjectSet verdicts_;
+  ObjectSet left_to_scrub_;
   bool is_any_at_work_ = false;
 };
 

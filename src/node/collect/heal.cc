@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
-#include "node/collect/hollow.h"
 #include "protocol/history_messages.h"
 #include "protocol/orders.h"
 #include "protocol/ship_messages.h"
@@ -108,7 +107,7 @@ Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId p
 
 }  // namespace
 
-Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::string key) {
+Task<bool> put_back_from_nodes(const Collector::Parts& parts, std::string key) {
   const std::vector<Address> nodes = parts.directory.addresses();
   const ReadRecentRequest request{{.key = key}};
   std::optional<Bytes> kept;
@@ -120,8 +119,7 @@ Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::st
       spdlog::debug("asking {} for {}: {}", nodes[index], key, error.what());
     }
   });
-  // A pack's first version would be swept in favour of a later one, which is the damaged one.
-  if (!kept || co_await parts.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
+  if (!kept) co_return false;
   co_await parts.bucket.store.put(key, {*kept}, Urgency::kData);
   co_return true;
 }

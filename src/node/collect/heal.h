@@ -8,7 +8,7 @@
 namespace varve {
 
 // Stores a lost object again, exactly as it was, if the node that uploaded it has it still.
-Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::string key);
+Task<bool> put_back_from_nodes(const Collector::Parts& parts, std::string key);
 
 // Has the leader copy what the records of damage say into its catalogue, for readers of the store alone.
 Task<> publish_spoiled(ClusterClient& cluster, std::string group);

@@ -2,6 +2,7 @@
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "clients/s3/answers.h"
 #include "node/catalogue/continuity.h"
 #include "node/collect/mark.h"
 #include "node/collect/trace.h"
@@ -83,15 +84,20 @@ void require_same(const FrameEntry& entry, const Frame& old, const Frame& made, 
 
 }  // namespace
 
+Task<bool> has_hollow_note(ObjectStore& store, PackId pack, Urgency urgency) {
+  try {
+    co_return (co_await store.get(hollow_note_key(pack), urgency)).has_value();
+  } catch (const ObjectRefused&) {
+    co_return true;
+  }
+}
+
 // Versions only rise, and each is stored before the one below is deleted, so asking in order misses none.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
-  try {
-    for (uint32_t version = 0; version <= kMaxPackVersion; ++version) {
-      if (co_await bucket.store.get_tail(pack_key(pack, version), 1, Urgency::kBackground)) co_return false;
-      if (version == 0 && !co_await bucket.store.get(hollow_note_key(pack), Urgency::kBackground)) break;
-    }
-  } catch (const PackError&) {
-    co_return false;
+  for (uint32_t version = 0; version <= kMaxPackVersion; ++version) {
+    if (co_await look_for(bucket.store, pack_key(pack, version), Urgency::kBackground) != Lookup::kAbsent)
+      co_return false;
+    if (version == 0 && !co_await has_hollow_note(bucket.store, pack, Urgency::kBackground)) break;
   }
   co_return true;
 }
@@ -127,11 +133,12 @@ Task<std::optional<HollowPack>> HollowPack::fetch(Bucket bucket, PackId pack, ui
   bool has_higher = false;
   co_await parallel_for(kMaxPackVersion + 1 - version, kMaxPackVersion + 1, [&](size_t above) -> Task<> {
     const std::string key = pack_key(pack, version + above);
-    auto found =
-        co_await (above == 0 && only == nullptr ? bucket.store.get(key, Urgency::kBackground)
-                                                : bucket.store.get_tail(key, 1, Urgency::kBackground));
-    if (above > 0 && found) has_higher = true;
-    if (above == 0) stored = std::move(found);
+    if (above == 0) {
+      stored = co_await of_pack(pack, only == nullptr ? bucket.store.get(key, Urgency::kBackground)
+                                                      : bucket.store.get_tail(key, 1, Urgency::kBackground));
+    } else if (co_await look_for(bucket.store, key, Urgency::kBackground) != Lookup::kAbsent) {
+      has_higher = true;
+    }
   });
   if (!stored || has_higher) co_return std::nullopt;
   PackTail tail;
@@ -152,7 +159,8 @@ Task<bool> HollowPack::fetch_rest(ObjectStore& store, const PackTail& tail, cons
   const auto read = [&](Range range) -> Task<Bytes> {
     if (range.length == 0) co_return Bytes();
     if (auto at_hand = tail.find(range)) co_return *std::move(at_hand);
-    const auto bytes = co_await store.get_range(pack_key(pack_, tail.version), range, Urgency::kData);
+    const auto bytes =
+        co_await of_pack(pack_, store.get_range(pack_key(pack_, tail.version), range, Urgency::kData));
     is_gone = is_gone || !bytes;
     if (!bytes || bytes->size() != range.length) throw PackError(pack_, "it is cut short");
     downloaded_bytes_ += range.length;

@@ -13,6 +13,7 @@ namespace varve {
 // An empty object, stored before the pack is hollowed. It tells a cluster that adopts the bucket, and so
 // lacks the condemned list, not to lean on the pack.
 inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{}", pack); }
+Task<bool> has_hollow_note(ObjectStore& store, PackId pack, Urgency urgency = Urgency::kMetadata);
 
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);

@@ -30,9 +30,9 @@ Task<> put_ledger_object(Bucket bucket, std::string key, const T& value) {
 // Nothing if it is missing or damaged.
 template <class T>
 Task<std::optional<T>> get_ledger_object(Bucket bucket, std::string key) {
-  const std::optional<Bytes> stored = co_await bucket.store.get(key, Urgency::kMetadata);
-  if (!stored) co_return std::nullopt;
   try {
+    const std::optional<Bytes> stored = co_await bucket.store.get(key, Urgency::kMetadata);
+    if (!stored) co_return std::nullopt;
     co_return co_await offload(Pool::kCompute, [&] { return decode<T>(unwrap(bucket.key, key, *stored)); });
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;

@@ -152,7 +152,7 @@ struct CollectorStatus {
   Timestamp listed_until;  // All that the moments up to this one need has been looked for in a listing.
   Scrubbed scrubbed;
   std::optional<Timestamp> scrubbing_since;
-  std::optional<Timestamp> last_whole_scrub;  // When it last came to the end of the packs.
+  std::optional<Timestamp> last_whole_scrub;  // When it last had a result for every pack.
   std::string upkeep_node_trouble;            // Why the last collection did without it, if there is one.
   std::vector<std::string> lifecycle_rules;   // The harmful ones, as the node that answers last saw them.
   uint64_t scrub_place = 0;                   // In the pass: see scrub_pass.h.
@@ -231,12 +231,13 @@ struct Hollowed {
 };
 
 struct PackQueueState {
-  std::vector<Hollowed> hollowed;  // Since the last request, as is the next.
-  std::set<PackId> damaged;
-  ObjectSet::Encoded pending;  // To be hollowed.
-  uint64_t left_to_scrub = 0;
-  bool waits_for_uplink = false;
+  std::vector<Hollowed> hollowed;  // Since the last request, as are the next three.
+  std::vector<PackId> verdicts;    // The scrub has found them sound or damaged.
+  std::set<PackId> damaged;        // A check should look at them.
   Scrubbed scrubbed;
+  ObjectSet::Encoded pending;  // To be hollowed.
+  ObjectSet::Encoded left_to_scrub;
+  bool waits_for_uplink = false;
 };
 
 struct PackQueueRequest {

@@ -110,7 +110,7 @@ Task<> Needs::mark_history(GroupId group, const History& history, size_t turn) {
     SheetsRequest request{.timeline = *history.committed,
                           .sheets = before,
                           .upkeep = settings_.upkeep,
-                          .scrub_share = settings_.scrub_share};
+                          .scrubs = settings_.scrubs_timeline && settings_.scrubs_timeline(group)};
     std::vector<SheetRef> sheets = co_await mark_with_sheets(history, std::move(request), turn, counts);
     sheets_[group] = std::move(sheets);
     marked_until_[group] = {history.committed->end.position, history.committed->open.base.mark.position};

@@ -17,7 +17,7 @@ class Needs {
  public:
   struct Settings {
     Upkeep upkeep = Upkeep::kLazy;
-    double scrub_share = 0;
+    std::function<bool(GroupId)> scrubs_timeline;
     bool looks_inside_packs = true;  // Fetches frames, to follow their copies byte by byte.
     bool records_damage = true;
   };
@@ -29,7 +29,7 @@ class Needs {
         condemned_(condemned),
         helpers_(helpers),
         upkeep_node_(upkeep_node),
-        settings_(settings) {}
+        settings_(std::move(settings)) {}
 
   // Call these three in order. Each throws kDamaged if it meets a loss that is not on record.
   // The first brings the ledger up to date, and counts.

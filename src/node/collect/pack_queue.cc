@@ -1,6 +1,10 @@
 #include "node/collect/pack_queue.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/util/defer.h"
 #include "node/catalogue/ownership.h"
+#include "node/collect/damage.h"
 #include "node/collect/hollow.h"
 #include "node/collect/pace.h"
 #include "node/collect/versions.h"
@@ -46,7 +50,9 @@ PackQueueState PackQueue::answer(PackQueueRequest request) {
   for (const auto& [pack, job] : waiting_) pending.add(pack);
   for (const PackId pack : in_hand_) pending.add(pack);
   state.pending = pending.encode();
-  state.left_to_scrub = to_scrub_.size();
+  ObjectSet left;
+  for (const ScrubJob& job : to_scrub_) left.add(job.pack);
+  state.left_to_scrub = left.encode();
   state.waits_for_uplink = !parts_.link.uplink_has_room();
   return state;
 }
@@ -90,7 +96,7 @@ Task<> PackQueue::hollow_and_note(HollowJob job, Semaphore::Permit slot, Semapho
     result = co_await hollow(job, {std::move(slot), std::move(memory)});
   } catch (const Error& error) {
     result.problem = fmt::format("{} was not hollowed: {}", job.pack, error.what());
-    if (error.code() == ErrorCode::kDamaged) note_damage(job.pack);
+    if (error.code() == ErrorCode::kDamaged) tasks_.spawn(note_damage(job.pack, error.what()));
   }
   in_hand_.erase(job.pack);
   if (news_.hollowed.size() < kMostResults) news_.hollowed.push_back(std::move(result));
@@ -158,15 +164,28 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   co_return result;
 }
 
-void PackQueue::note_damage(PackId pack) {
-  if (news_.damaged.size() < kMostResults) news_.damaged.insert(pack);
+// A pack that is absent may have been swept since it was handed out, or may be a base that nothing needs, so
+// only a check may put that on record. A pack whose record names points needs no check for the same fault.
+Task<> PackQueue::note_damage(PackId pack, std::string why) {
+  try {
+    if (const std::optional<Damage> known = co_await load_damage(parts_.kv, pack)) {
+      if (known->what == why && !known->spoils.empty()) co_return;
+    } else if (!co_await is_pack_absent(parts_.bucket, pack)) {
+      co_await save_damage(parts_.kv, pack, {pack_key(pack), why}, {});
+      has_recorded_ = true;
+    }
+  } catch (const Error& error) {
+    spdlog::warn("{}, which is not on record yet: {}", why, error.what());
+  }
+  news_.damaged.insert(pack);
 }
 
+// A pack that gets no verdict here is handed out again, perhaps to a node that reaches the store.
 Task<> PackQueue::scrub_next() {
   while (!to_scrub_.empty()) {
     const auto count = static_cast<ptrdiff_t>(std::min(to_scrub_.size(), kScrubbedAtOnce));
+    const Defer drop([&] { to_scrub_.erase(to_scrub_.begin(), to_scrub_.begin() + count); });
     co_await scrub({to_scrub_.begin(), to_scrub_.begin() + count});
-    to_scrub_.erase(to_scrub_.begin(), to_scrub_.begin() + count);
   }
 }
 
@@ -179,8 +198,11 @@ Task<> PackQueue::scrub(std::vector<ScrubJob> jobs) {
     keys.push_back(pack_key(job.pack, job.version));
   }
   if (const auto failures = co_await upkeep_.ask(VerifyPacksRequest{packs.encode()})) {
-    for (const auto& [pack, why] : *failures) note_damage(pack);
-    for (const ScrubJob& job : jobs) news_.scrubbed.read_bytes += job.size;
+    for (const auto& [pack, why] : *failures) co_await note_damage(pack, why);
+    for (const ScrubJob& job : jobs) {
+      news_.scrubbed.read_bytes += job.size;
+      news_.verdicts.push_back(job.pack);
+    }
     co_return;
   }
   const std::vector<ListedObject> sound = co_await parts_.bucket.store.verify_in_place(std::move(keys));
@@ -188,19 +210,30 @@ Task<> PackQueue::scrub(std::vector<ScrubJob> jobs) {
     if (std::ranges::count(sound, pack_key(job.pack, job.version), &ListedObject::key) > 0 &&
         runtime().random() % kPacksForOneSampled != 0) {
       news_.scrubbed.in_place_bytes += job.size;
+      news_.verdicts.push_back(job.pack);
       continue;
     }
     const Instant began = now();
-    try {
-      co_await verify_pack(parts_.bucket, job.pack, Urgency::kBackground);
-    } catch (const PackError&) {
-      note_damage(job.pack);
-    }
-    news_.scrubbed.read_bytes += job.size;
+    co_await download(job);
     const auto of_all_nodes = static_cast<double>(job.size * parts_.directory.nodes().all().size());
     co_await sleep_until(
         began + from_seconds(of_all_nodes / download_budget(parts_.options.uplink, parts_.options.prices)));
   }
+}
+
+Task<> PackQueue::download(ScrubJob job) {
+  std::string damage;
+  try {
+    co_await verify_pack(parts_.bucket, job.pack, Urgency::kBackground);
+  } catch (const PackError& error) {
+    damage = error.what();
+  } catch (const Error& error) {
+    spdlog::info("{} will be scrubbed later: {}", pack_key(job.pack), error.what());
+    co_return;
+  }
+  if (!damage.empty()) co_await note_damage(job.pack, damage);
+  news_.scrubbed.read_bytes += job.size;
+  news_.verdicts.push_back(job.pack);
 }
 
 }  // namespace varve

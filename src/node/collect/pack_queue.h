@@ -1,6 +1,6 @@
 // The packs that collections have given this node to hollow or to scrub. It works through them all the time,
 // behind new writes, and the next collection hears what came of them. They are lost with the process, and are
-// then handed out again.
+// then handed out again. Damage goes on record at once.
 #pragma once
 
 #include <deque>
@@ -17,6 +17,9 @@ class PackQueue {
 
   PackQueueState answer(PackQueueRequest request);
 
+  // Whether it has put damage on record since the last call.
+  bool take_alarm() { return std::exchange(has_recorded_, false); }
+
  private:
   using Order = std::pair<double, PackId>;  // The deadest first.
   using Room = std::pair<Semaphore::Permit, Semaphore::Permit>;
@@ -29,7 +32,8 @@ class PackQueue {
   Task<> confirm_right_to_hollow(const HollowJob& job);
   Task<> scrub_next();
   Task<> scrub(std::vector<ScrubJob> jobs);
-  void note_damage(PackId pack);
+  Task<> download(ScrubJob job);
+  Task<> note_damage(PackId pack, std::string why);
 
   const Collector::Parts& parts_;
   Condemned& condemned_;
@@ -40,6 +44,7 @@ class PackQueue {
   std::set<PackId> in_hand_;
   std::deque<ScrubJob> to_scrub_;
   PackQueueState news_;
+  bool has_recorded_ = false;
   Signal changed_;
   Semaphore slots_;
   Semaphore memory_;

@@ -1,10 +1,10 @@
 #include "node/collect/rebuild.h"
 
 #include "base/runtime/offload.h"
+#include "clients/s3/answers.h"
 #include "node/catalogue/condemned.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
-#include "node/collect/refusals.h"
 #include "node/collect/roots.h"
 #include "node/collect/salvaged_pack.h"
 #include "node/collect/trace.h"
@@ -36,9 +36,9 @@ bool copies_from_holes(const SalvagedPack& pack, const FrameEntry& entry, const 
 
 class Rebuild {
  public:
-  Rebuild(const Collector::Parts& parts, const ObjectSet& long_lost, Replacements& replacements)
+  Rebuild(const Collector::Parts& parts, const OtherLosses& others, Replacements& replacements)
       : parts_(parts),
-        long_lost_(long_lost),
+        others_(others),
         replacements_(replacements),
         frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground) {}
 
@@ -104,10 +104,20 @@ class Rebuild {
     // A later version may itself have been rebuilt without its end.
     const bool is_whole = co_await keep_own_frames(pack) && measured_.at(id) == 0 && !pack.has_holes();
     if (!is_whole && !co_await survey(pack, used >= kMaxPackVersion, roots, leaning)) co_return false;
+    // A chain of packs, each of which copies from the last, may be longer than memory.
+    const bool waits_empty = !leaning.empty() && bytes_ > parts_.options.rebuild_memory / 2;
+    if (waits_empty) {
+      pack.set_aside();
+      bytes_ -= bytes;
+    }
     size_t level = 0;
     for (const PackId other : leaning) {
       if (!co_await plan(other)) co_return false;
       if (levels_.contains(other)) level = std::max(level, levels_.at(other) + 1);
+    }
+    if (waits_empty) {
+      if (!co_await make_room() || !co_await pack.take_up(roots.catalogues)) co_return false;
+      bytes_ += bytes;
     }
     std::optional<Chain> object = co_await offload(Pool::kCompute, [&] { return pack.assemble(); });
     if (!object) co_return false;
@@ -120,25 +130,22 @@ class Rebuild {
   // pack, only the note may be left. All versions but the last then count as used.
   Task<uint32_t> highest_version(PackId pack) {
     ObjectStore& store = parts_.bucket.store;
-    const bool has_note = (co_await store.get(hollow_note_key(pack), Urgency::kMetadata)).has_value();
+    const bool has_note = co_await has_hollow_note(store, pack);
     uint32_t highest = co_await last_version(parts_.kv, pack);
     co_await parallel_for(kMaxPackVersion, kMaxPackVersion, [&](size_t index) -> Task<> {
       const auto version = static_cast<uint32_t>(index + 1);
-      if (co_await store.get_tail(pack_key(pack, version), 1, Urgency::kMetadata))
+      if (co_await look_for(store, pack_key(pack, version)) != Lookup::kAbsent)
         highest = std::max(highest, version);
     });
     co_return has_note&& highest == 0 ? kMaxPackVersion - 1 : highest;
   }
 
-  // Returns whether its directory can be read. A refusal ends the rebuild: readers would go on asking for
-  // that version, and nothing shows that a new one has all that it has.
+  // Returns whether its directory can be read.
   Task<bool> keep_own_frames(SalvagedPack& pack) {
     try {
       const auto tail = co_await frames_.tail(pack.id());
       for (const FrameEntry& entry : tail->directory.frames) pack.keep_frame(entry.content);
       measured_[pack.id()] = tail->version;
-    } catch (const PackRefused&) {
-      throw;
     } catch (const PackError&) {
       co_return false;
     }
@@ -170,13 +177,25 @@ class Rebuild {
     });
     // Without its directory, the pack may lack an end that only an unreadable object knows of. That
     // can be had again only from a version that is not overwritten.
-    const ObjectSet given_up = pack.has_holes() || overwrites ? ObjectSet() : long_lost_;
+    const ObjectSet given_up = pack.has_holes() || overwrites ? ObjectSet() : others_.long_lost;
     // Copies lead to older packs.
     for (const auto& [other, why] : trace.unreadable) {
       const bool may_lean = other.writer == pack.id().writer ? other > pack.id() : named.contains(other);
-      if (may_lean && other != kLostPack && !given_up.contains(other)) leaning.insert(other);
+      if (!may_lean || other == kLostPack || given_up.contains(other)) continue;
+      if (is_hopeless(other, pack.id()) && !overwrites) {
+        may_lack_copied_text_.add(pack.id());
+      } else {
+        leaning.insert(other);
+      }
     }
     co_return (lost -= given_up).size() == 0;
+  }
+
+  // Whether to rebuild `pack` though `other`, which cannot be read, may copy from its holes. If that deletes
+  // a version of `pack`, `other` first gets the time between two checks to come back.
+  bool is_hopeless(PackId other, PackId pack) const {
+    return !others_.salvageable.contains(other) &&
+           (!measured_.contains(pack) || others_.long_lost.contains(other));
   }
 
   // It also keeps the frames that `other` names, so that a read of one needs no more than it did.
@@ -205,11 +224,13 @@ class Rebuild {
   }
 
   // An old version of unknown length stays until a collection has seen both, unless readers would stop at it.
+  // They pass over one that the store refuses.
   Task<bool> store(const Ready& ready) {
     const PackId pack = ready.pack;
     ObjectStore& store = parts_.bucket.store;
     // The note goes first, so a store that takes no writes uses up no versions.
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
+    if (may_lack_copied_text_.contains(pack)) co_await keep_earlier_versions(parts_.kv, pack);
     // A hollowing that begins before this has landed copies the old version, and must not end as the highest.
     uint32_t made = 0;
     do {
@@ -232,12 +253,13 @@ class Rebuild {
   }
 
   const Collector::Parts& parts_;
-  const ObjectSet& long_lost_;
+  const OtherLosses& others_;
   Replacements& replacements_;
   FrameSource frames_;
   ObjectSet planned_;
   std::map<PackId, size_t> levels_;  // Of those that are made. Each is above all that lean on its holes.
   ObjectSet stored_;
+  ObjectSet may_lack_copied_text_;
   bool has_cycle_ = false;               // Unreadable packs may each be taken to lean on the other.
   std::map<PackId, uint32_t> measured_;  // The versions whose directories were read.
   uint64_t bytes_ = 0;
@@ -260,10 +282,10 @@ Task<> Replacements::replace(PackId pack, uint32_t old, uint32_t made) {
                 pack_key(pack, old));
 }
 
-Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost,
+Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, OtherLosses others,
                                       Replacements& replacements) {
   try {
-    Rebuild rebuild(parts, long_lost, replacements);
+    Rebuild rebuild(parts, others, replacements);
     co_return co_await rebuild.run(pack);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;

@@ -29,10 +29,15 @@ class Replacements {
   Scope tasks_;
 };
 
-// Returns the packs that it has stored. It stores only those that it can prove to serve every point.
-// `long_lost` are timeline objects that an earlier check has found lost, and that are not waited for.
-// The old version of `pack` itself may still be there: see `replacements`.
-Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost,
+// What a check knows of the other objects that cannot be read.
+struct OtherLosses {
+  ObjectSet long_lost;    // An earlier check has found them lost, so they are not waited for.
+  ObjectSet salvageable;  // The packs that may be rebuilt too.
+};
+
+// Returns the packs that it has stored. It stores only those that it can prove to serve every point that
+// needs no other lost object. The old version of `pack` itself may still be there: see `replacements`.
+Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, OtherLosses others,
                                       Replacements& replacements);
 
 }  // namespace varve

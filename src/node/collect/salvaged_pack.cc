@@ -6,6 +6,7 @@
 #include "stored/format/lz4_record.h"
 #include "stored/pack/pack_file.h"
 #include "stored/timeline/objects.h"
+#include "stored/timeline/walk.h"
 
 namespace varve {
 namespace {
@@ -23,35 +24,107 @@ Task<> until_damage(Task<> reading) {
   }
 }
 
+using Writes = std::map<std::pair<Position, Timestamp>, std::vector<SalvagedPack::Wanted>>;
+using Oldest = std::map<Address, Position>;  // Of a group's records, on each node that has any.
+
+Task<std::vector<Record>> ask(RpcClient& rpc, Address node, SalvageRequest request) {
+  try {
+    co_return co_await rpc.call(node, request, 10s, Lane::kBulk);
+  } catch (const Error&) {
+    co_return std::vector<Record>{};
+  }
+}
+
+Task<Oldest> find_oldest(const Collector::Parts& parts, const Catalogue& catalogue) {
+  Oldest oldest;
+  if (catalogue.deleted) co_return oldest;
+  const std::vector<Address> nodes = parts.directory.addresses();
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+    const auto records = co_await ask(parts.rpc, nodes[i], {.group = catalogue.group.id, .max_bytes = 1});
+    if (!records.empty()) oldest[nodes[i]] = records[0].position;
+  });
+  co_return oldest;
+}
+
+Task<Writes> find_writes(Bucket bucket, const Timeline& timeline, const Oldest& oldest,
+                         const ObjectSet& packs) {
+  if (oldest.empty()) co_return Writes();
+  const Mark after{.position = std::ranges::min(oldest | std::views::values) - 1};
+  const auto note = [&](Writes& writes, const Changes& changes) {
+    auto piece = changes.pieces.begin();
+    for (const Change& change : changes.list) {
+      uint64_t skip = 0;
+      for (const auto end = piece + change.pieces; piece != end; skip += piece++->length) {
+        if (packs.contains(piece->pack))
+          writes[{change.mark.position, change.mark.time}].push_back({*piece, skip});
+      }
+    }
+  };
+  std::vector<Span> spans;
+  co_await until_damage(for_each_span(bucket, timeline, after, {}, [&](const Span& span) -> Task<> {
+    spans.push_back(span);
+    co_return;
+  }));
+  Writes all;
+  co_await parallel_for(spans.size(), kSpansAtOnce, [&](size_t index) -> Task<> {
+    Writes of_span;  // It is filled on another thread.
+    co_await until_damage(for_each_segment(bucket, segments_between(spans[index], after, {}),
+                                           std::bind_front(note, std::ref(of_span))));
+    all.merge(of_span);
+  });
+  co_return all;
+}
+
 }  // namespace
+
+Task<ObjectSet> find_salvageable(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues,
+                                 ObjectSet packs) {
+  std::map<PackId, RangeSet> covered;
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t i) -> Task<> {
+    const Oldest oldest = co_await find_oldest(parts, catalogues[i]);
+    for (const auto& [write, wanted] :
+         co_await find_writes(parts.bucket, catalogues[i].timeline, oldest, packs)) {
+      for (const auto& [piece, skip] : wanted) covered[piece.pack].add({piece.offset, piece.length});
+    }
+  });
+  const auto drop_uncovered = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+    for (const Piece& piece : pieces) {
+      const auto found = covered.find(piece.pack);
+      if (found != covered.end() && !found->second.contains({piece.offset, piece.length}))
+        covered.erase(found);
+    }
+    co_await yield();
+  };
+  for (const Catalogue& catalogue : catalogues) {
+    if (covered.empty()) break;
+    co_await until_damage(walk_timeline(parts.bucket, catalogue.timeline,
+                                        {.pieces = drop_uncovered, .lost = [](const Loss&) {}}));
+  }
+  ObjectSet salvageable;
+  for (const PackId pack : covered | std::views::keys) salvageable.add(pack);
+  co_return salvageable;
+}
 
 Task<> SalvagedPack::gather(const std::vector<Catalogue>& catalogues) {
   co_await parallel_for(catalogues.size(), kGroupsAtOnce,
                         [&](size_t i) { return gather_group(catalogues[i]); });
 }
 
-Task<std::vector<Record>> SalvagedPack::ask(Address node, SalvageRequest request) {
-  try {
-    co_return co_await parts_.rpc.call(node, request, 10s, Lane::kBulk);
-  } catch (const Error&) {
-    co_return std::vector<Record>{};
-  }
+Task<bool> SalvagedPack::take_up(const std::vector<Catalogue>& catalogues) {
+  const std::vector<Range> had = std::exchange(known_, {}).parts_in({0, end_});
+  co_await gather(catalogues);
+  co_return known_.parts_in({0, end_}) == had;
 }
 
 Task<> SalvagedPack::gather_group(const Catalogue& catalogue) {
-  if (catalogue.deleted) co_return;
   const GroupId group = catalogue.group.id;
-  std::map<Address, Position> oldest;
-  co_await parallel_for(nodes_.size(), nodes_.size(), [&](size_t i) -> Task<> {
-    const auto records = co_await ask(nodes_[i], {.group = group, .max_bytes = 1});
-    if (!records.empty()) oldest[nodes_[i]] = records[0].position;
-  });
-  if (oldest.empty()) co_return;
-  const Position first = std::ranges::min(oldest | std::views::values);
-  auto wanted = co_await find_writes(catalogue.timeline, {.position = first - 1});
+  const Oldest oldest = co_await find_oldest(parts_, catalogue);
+  ObjectSet own;
+  own.add(pack_);
+  Writes wanted = co_await find_writes(parts_.bucket, catalogue.timeline, oldest, own);
   for (const Address& node : oldest | std::views::keys) {
     for (auto next = wanted.begin(); next != wanted.end();) {
-      std::vector<Record> records = co_await ask(node, {group, next->first.first, 8 * kMiB});
+      std::vector<Record> records = co_await ask(parts_.rpc, node, {group, next->first.first, 8 * kMiB});
       if (records.empty()) break;
       co_await offload(Pool::kCompute, [&] {
         std::erase_if(records, [](Record& record) { return !expand_payload(record); });
@@ -64,31 +137,6 @@ Task<> SalvagedPack::gather_group(const Catalogue& catalogue) {
       next = wanted.upper_bound({last, Timestamp::max()});
     }
   }
-}
-
-Task<SalvagedPack::Writes> SalvagedPack::find_writes(const Timeline& timeline, Mark after) {
-  const auto note = [&](Writes& writes, const Changes& changes) {
-    auto piece = changes.pieces.begin();
-    for (const Change& change : changes.list) {
-      uint64_t skip = 0;
-      for (const auto end = piece + change.pieces; piece != end; skip += piece++->length) {
-        if (piece->pack == pack_) writes[{change.mark.position, change.mark.time}].push_back({*piece, skip});
-      }
-    }
-  };
-  std::vector<Span> spans;
-  co_await until_damage(for_each_span(parts_.bucket, timeline, after, {}, [&](const Span& span) -> Task<> {
-    spans.push_back(span);
-    co_return;
-  }));
-  Writes all;
-  co_await parallel_for(spans.size(), kSpansAtOnce, [&](size_t index) -> Task<> {
-    Writes of_span;  // It is filled on another thread.
-    co_await until_damage(for_each_segment(parts_.bucket, segments_between(spans[index], after, {}),
-                                           std::bind_front(note, std::ref(of_span))));
-    all.merge(of_span);
-  });
-  co_return all;
 }
 
 bool SalvagedPack::take(const Record& record, const std::vector<Wanted>& wanted) {

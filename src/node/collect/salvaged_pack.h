@@ -8,13 +8,20 @@
 
 namespace varve {
 
+// Those of `packs` of which the journals may have every write that `catalogues` name. It reads the timelines
+// once for all of them, so the hopeless ones cost nothing more.
+Task<ObjectSet> find_salvageable(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues,
+                                 ObjectSet packs);
+
 class SalvagedPack {
  public:
-  SalvagedPack(const Collector::Parts& parts, PackId pack)
-      : parts_(parts), pack_(pack), nodes_(parts.directory.addresses()) {}
+  SalvagedPack(const Collector::Parts& parts, PackId pack) : parts_(parts), pack_(pack) {}
 
   // Each write is compared with its pieces' checksums.
   Task<> gather(const std::vector<Catalogue>& catalogues);
+  // Frees the writes' bytes. The second gathers them again, and returns whether it has got just those.
+  void set_aside() { found_.clear(); }
+  Task<bool> take_up(const std::vector<Catalogue>& catalogues);
   // A frame that the pack had, and will have again.
   void keep_frame(PackRange frame);
 
@@ -27,23 +34,19 @@ class SalvagedPack {
   // may call it.
   std::optional<Chain> assemble() const;
 
- private:
   // A piece of the pack, and where it lies in its write.
   struct Wanted {
     Piece piece;
     uint64_t skip = 0;
   };
-  using Writes = std::map<std::pair<Position, Timestamp>, std::vector<Wanted>>;
 
-  Task<std::vector<Record>> ask(Address node, SalvageRequest request);
+ private:
   Task<> gather_group(const Catalogue& catalogue);
-  Task<Writes> find_writes(const Timeline& timeline, Mark after);
   bool take(const Record& record, const std::vector<Wanted>& wanted);
   std::vector<PackRange> cut_frames() const;
 
   const Collector::Parts& parts_;
   PackId pack_;
-  std::vector<Address> nodes_;
   std::map<uint64_t, Bytes> found_;  // By offset in the pack's content.
   RangeSet known_;
   std::map<uint64_t, uint64_t> frame_ends_;  // By their starts.

@@ -83,7 +83,7 @@ class SheetKeeper {
     const std::vector<SheetRef>& old = request_.sheets;
     for (size_t next = 0; next < old.size(); ++next) {
       if (old[next].until <= covered()) continue;
-      const bool scrubs = request_.upkeep == Upkeep::kLazy && chance(request_.scrub_share);
+      const bool scrubs = request_.upkeep == Upkeep::kLazy && request_.scrubs;
       if (!scrubs && !is_due(old[next]) && old[next].after <= covered()) {
         sheets_.push_back(old[next]);
         continue;

@@ -71,7 +71,7 @@ struct SheetsRequest {
   Upkeep upkeep = Upkeep::kNone;
   std::string batch;
   uint64_t seed = 0;
-  double scrub_share = 0;  // The chance that a sheet's spans are read whole, to find damage.
+  bool scrubs = false;  // The sheets' spans are read whole, to find damage.
 
   // In place of sheets: the end, and the base of the open span, of an earlier timeline that has been marked.
   Position marked_until;

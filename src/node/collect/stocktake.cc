@@ -2,10 +2,10 @@
 
 #include <ranges>
 
+#include "clients/s3/answers.h"
 #include "node/catalogue/continuity.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
-#include "node/collect/refusals.h"
 #include "stored/catalogue/writer_id.h"
 #include "stored/pack/pack_file.h"
 
@@ -42,7 +42,8 @@ std::optional<StoredObject> parse_object(const ListedObject& listed) {
 // A pack that was rebuilt while it was away ends with the last write that was known then.
 Task<bool> is_longer(Bucket bucket, StoredObject lower, PackDirectory higher, CollectReport& report) {
   try {
-    const std::optional<Bytes> object = co_await bucket.store.get(lower.key(), Urgency::kBackground);
+    const std::optional<Bytes> object =
+        co_await of_pack(lower.id, bucket.store.get(lower.key(), Urgency::kBackground));
     if (!object) co_return false;
     report.downloaded_bytes += object->size();
     const PackTail tail = open_whole(bucket.key, lower.id, *object);
@@ -173,18 +174,17 @@ Task<std::set<PackId>> Stocktake::find_missing(ObjectSet needed) const {
 }
 
 // The lower one may have been put back because the higher is lost.
-Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report) const {
+Task<std::vector<std::string>> Stocktake::find_superseded(ObjectSet kept, CollectReport& report) const {
   std::vector<std::string> keys;
   Semaphore memory{64 * kMiB};
   co_await parallel_for(std::min(superseded_.size(), kMaxProbes), 32, [&](size_t index) -> Task<> {
     const auto& [lower, higher] = superseded_[index];
-    try {
-      if (!co_await bucket_.store.get_tail(lower.key(), 1, Urgency::kBackground)) co_return;
-    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there.
-    }
+    if (kept.contains(lower.id)) co_return;
+    if (co_await look_for(bucket_.store, lower.key(), Urgency::kBackground) == Lookup::kAbsent) co_return;
     const auto room = co_await memory.acquire(lower.size + higher.size);
     try {
-      const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
+      const std::optional<Bytes> object =
+          co_await of_pack(higher.id, bucket_.store.get(higher.key(), Urgency::kBackground));
       if (!object) co_return;
       report.downloaded_bytes += object->size();
       co_await verify_pack(bucket_.key, higher.id, *object);

@@ -37,8 +37,9 @@ class Stocktake {
   // has swept yet, so it asks about those. The size is zero where it is not known that the object is there.
   Task<std::vector<StoredObject>> find(const ObjectSet& ids, const ObjectSet& fresh) const;
 
-  // The keys of those versions of packs of which the store has a higher one that is sound.
-  Task<std::vector<std::string>> find_superseded(CollectReport& report) const;
+  // The keys of those versions of packs of which the store has a higher one that is sound, but for
+  // those of the packs in `kept`.
+  Task<std::vector<std::string>> find_superseded(ObjectSet kept, CollectReport& report) const;
 
   // After list_all(): some of `needed` that it did not show, and that the store does not have.
   Task<std::set<PackId>> find_missing(ObjectSet needed) const;

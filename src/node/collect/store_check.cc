@@ -1,7 +1,6 @@
 #include "node/collect/store_check.h"
 
 #include "node/collect/checker.h"
-#include "node/collect/refusals.h"
 #include "stored/catalogue/layout.h"
 
 namespace varve {
@@ -65,10 +64,8 @@ Task<CheckReport> check_once(Bucket bucket, std::string group, bool read_data, s
 
 // A collection takes away only what later catalogues do not need. So an object is damaged if it was in the
 // same state before the catalogues were read, and they need it all the same.
-Task<CheckReport> check_store(Bucket plain, std::string group, bool read_data, size_t memory,
+Task<CheckReport> check_store(Bucket bucket, std::string group, bool read_data, size_t memory,
                               std::string& doing) {
-  RefusalsAsDamage store(plain.store);
-  const Bucket bucket{store, plain.key};
   using Complaint = std::pair<std::string, std::optional<uint32_t>>;
   std::set<Complaint> earlier;
   for (int attempt = 1; attempt <= kMaxAttempts; ++attempt) {

@@ -36,11 +36,7 @@ void UpkeepNode::serve(std::function<Task<typename Request::Reply>(Request)> han
 }
 
 UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listener> listener)
-    : store_(bucket.store),
-      bucket_{store_, bucket.key},
-      memory_(kBytesInHand),
-      threads_(kRewritesAtOnce),
-      reading_(kReadersAtOnce) {
+    : bucket_(bucket), memory_(kBytesInHand), threads_(kRewritesAtOnce), reading_(kReadersAtOnce) {
   server_.handle<UpkeepProbeRequest>({Role::kNode}, [this](const Identity&, UpkeepProbeRequest request) {
     return probe(std::move(request.key));
   });

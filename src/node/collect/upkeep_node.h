@@ -2,7 +2,6 @@
 // link. It has no journal, no etcd and no say: it only answers the nodes. See docs/upkeep.md.
 #pragma once
 
-#include "node/collect/refusals.h"
 #include "node/collect/rewriter.h"
 #include "node/collect/sound_packs.h"
 
@@ -34,7 +33,6 @@ class UpkeepNode {
   Task<Rewritten> rewrite(HollowJob job);
   Task<Done> store(StoreRewrittenRequest request);
 
-  RefusalsAsDamage store_;
   Bucket bucket_;
   Semaphore memory_;
   Semaphore threads_;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kAllottedPrefix = "collection/allotted/";
 constexpr std::string_view kUsedPrefix = "collection/used/";
+constexpr std::string_view kKeptPrefix = "collection/kept/";  // Before the key of a pack, with no value.
 constexpr uint32_t kSerialsInRow = 1024;
 
 // Only release 0.1.0 wrote these.
@@ -109,8 +110,27 @@ Task<> skip_version(Kv& kv, PackId pack, uint32_t version) {
   }
 }
 
+Task<> keep_earlier_versions(Kv& kv, PackId pack) {
+  co_await kv.commit({.changes = {{std::string(kKeptPrefix) + pack_key(pack), Bytes()}}});
+}
+
+Task<ObjectSet> load_packs_with_kept_versions(Kv& kv) {
+  ObjectSet packs;
+  const KvListing listing = co_await kv.list(std::string(kKeptPrefix));
+  for (const KvEntry& entry : listing.entries) {
+    if (const auto pack = parse_pack_key(entry.key.substr(kKeptPrefix.size()))) packs.add(*pack);
+  }
+  co_return packs;
+}
+
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed) {
   std::vector<std::string> keys;
+  ObjectSet kept = co_await load_packs_with_kept_versions(kv);
+  kept &= doomed;
+  for (const uint64_t writer : kept.writers()) {
+    for (const PackId pack : kept.of_writer(writer))
+      keys.push_back(std::string(kKeptPrefix) + pack_key(pack));
+  }
   for (const auto& [pack, version] : co_await load_all<Allotted>(kv, std::string(kAllottedPrefix))) {
     if (doomed.contains(pack)) keys.push_back(key_of(pack));
   }

@@ -37,6 +37,12 @@ Task<> release_version(Kv& kv, Allotment allotment, bool is_stored);
 
 // Keeps that version, and the lower ones, from being allotted.
 Task<> skip_version(Kv& kv, PackId pack, uint32_t version);
+
+// For a pack that is rebuilt without text that a lost pack may copy. If both come back, its old version is
+// needed.
+Task<> keep_earlier_versions(Kv& kv, PackId pack);
+Task<ObjectSet> load_packs_with_kept_versions(Kv& kv);
+
 // Drops the allotments of packs that are deleted for good.
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed);
 

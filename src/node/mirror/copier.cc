@@ -1,6 +1,7 @@
 #include "node/mirror/copier.h"
 
 #include "base/util/defer.h"
+#include "clients/s3/answers.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
 #include "node/collect/taint.h"
@@ -54,9 +55,10 @@ Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only
   const auto turn = co_await route.downloads.acquire();
   std::optional<PackError> damage;
   for (uint32_t version = only.value_or(0); version <= only.value_or(kMaxPackVersion); ++version) {
-    const auto object = co_await route.from.store.get(pack_key(pack, version), Urgency::kData);
-    if (!object) continue;
+    std::optional<Bytes> object;
     try {
+      object = co_await of_pack(pack, route.from.store.get(pack_key(pack, version), Urgency::kData));
+      if (!object) continue;
       co_await verify_pack(route.from.key, pack, *object);
     } catch (const PackError& error) {
       damage = error;
@@ -196,8 +198,8 @@ Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
   ObjectStore& target = route_.to.store;
   if (refills_) co_await refill(pack);
   try {
-    if (co_await target.get_tail(pack_key(pack), 1, Urgency::kMetadata) ||
-        co_await target.get(hollow_note_key(pack), Urgency::kMetadata))
+    if (co_await look_for(target, pack_key(pack)) != Lookup::kAbsent ||
+        co_await has_hollow_note(target, pack))
       version = (co_await fetch_tail(route_.to, pack, Urgency::kMetadata, kShortTail)).version;
   } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is copied again.
   }
@@ -233,7 +235,7 @@ Task<> Copier::refill(PackId pack) {
 }
 
 Task<std::optional<uint32_t>> Copier::provide_object(ObjectId id) {
-  if (co_await route_.to.store.get_tail(timeline_key(id), 1, Urgency::kMetadata)) co_return 0;
+  if (co_await look_for(route_.to.store, timeline_key(id)) == Lookup::kSent) co_return 0;
   const auto turn = co_await route_.downloads.acquire();
   const auto content = co_await route_.from.store.get(timeline_key(id), Urgency::kData);
   if (!content) co_return std::nullopt;

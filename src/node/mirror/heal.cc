@@ -4,7 +4,6 @@
 
 #include "node/catalogue/mirror_note.h"
 #include "node/collect/mark.h"
-#include "node/collect/refusals.h"
 #include "node/collect/store_check.h"
 #include "node/mirror/copier.h"
 #include "node/mirror/sweep.h"
@@ -103,8 +102,7 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
   if (other.key != damaged.key)
     throw Error(ErrorCode::kUsage,
                 "the kit of --heal-from has another encryption key, so it is no copy of this bucket");
-  RefusalsAsDamage target(damaged.store);
-  Route route{other, {target, damaged.key}};
+  Route route{other, damaged};
   doing = "comparing the buckets' catalogues";
   const std::vector<Damage> behind = co_await put_back_later_history(route, group);
   for (std::set<std::string> tried;;) {

@@ -84,8 +84,9 @@ class AfterHollowing : public ReadingStore {
 Task<bool> has_sound_version_above(Bucket bucket, PackId pack, uint32_t version, const Holdings& holdings) {
   for (uint32_t higher = kMaxPackVersion; higher > version; --higher) {
     if (!holdings.at(higher).contains(pack)) continue;
-    const auto object = co_await bucket.store.get(pack_key(pack, higher), Urgency::kBackground);
     try {
+      const auto object =
+          co_await of_pack(pack, bucket.store.get(pack_key(pack, higher), Urgency::kBackground));
       if (object) co_await verify_pack(bucket.key, pack, *object);
       co_return object.has_value();
     } catch (const PackError& error) {

@@ -1,7 +1,6 @@
 #include "node/ship/bucket_proof.h"
 
-#include <spdlog/spdlog.h>
-
+#include "clients/s3/answers.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve {
@@ -47,13 +46,14 @@ Task<bool> BucketProof::has_beside_stamps(std::string key) {
   co_return has_it;
 }
 
-// An object that is seen before the last catalogue may be in a bucket that has been swapped since.
+// An object that is seen before the last catalogue may be in a bucket that has been swapped since. No commit
+// may begin to need one that the store refuses.
 Task<bool> BucketProof::has_beside(Promise<bool> has_last, std::string key) {
-  if (!co_await has_object(bucket_, key)) co_return false;
+  if (co_await look_for(bucket_.store, key) != Lookup::kSent) co_return false;
   const Instant seen = now();
   co_await has_last.get();
   if (now() - seen <= kSameMoment) co_return true;
-  co_return co_await has_object(bucket_, std::move(key));
+  co_return co_await look_for(bucket_.store, std::move(key)) == Lookup::kSent;
 }
 
 // A bucket that has gone back past a base has lost the witness too, so each is looked for only once.
@@ -67,15 +67,11 @@ Task<> BucketProof::find_missing_bases(const std::set<PackId>& bases, Promise<bo
     std::vector<PackId> unseen;
     std::ranges::copy_if(bases, std::back_inserter(unseen), is_unseen);
     co_await parallel_for(unseen.size(), kBasesAtOnce, [&](size_t index) -> Task<> {
-      try {
-        if (!co_await has_beside(has_last, pack_key(unseen[index]))) {
-          missing.add(unseen[index]);
-          co_return;
-        }
-      } catch (const Error& error) {
-        spdlog::debug("a base that cannot be read is left to a check: {}", error.what());
+      if (!co_await has_beside(has_last, pack_key(unseen[index]))) {
+        missing.add(unseen[index]);
+      } else if (co_await has_last.get()) {
+        seen_bases_.insert(unseen[index]);
       }
-      if (co_await has_last.get()) seen_bases_.insert(unseen[index]);
     });
   };
   bool is_stale = seen_bases_.size() > kMostSeenBases;

@@ -10,7 +10,7 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
-#include "clients/s3/object_refused.h"
+#include "clients/s3/answers.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -85,8 +85,8 @@ class Series::Search {
       std::optional<Bytes> stored;
       try {
         stored = co_await series_.bucket_.store.get(round[index], Urgency::kMetadata);
-      } catch (const ObjectRefused&) {
-        refused_[round[index]] = std::current_exception();
+      } catch (const ObjectRefused& refusal) {
+        refused_[round[index]] = refusal.what();
       }
       if (stored) highest_ = std::max(highest_, series_.sequence_of(round[index]).value_or(0));
       if (stored && stored->empty()) stored.reset();
@@ -95,7 +95,7 @@ class Series::Search {
     // A refusal does not show that the object exists, so it counts as damage only for a version that does.
     for (const auto& [key, refusal] : refused_) {
       const uint64_t sequence = series_.sequence_of(key).value_or(UINT64_MAX);
-      if (sequence > std::max(highest_, known_)) std::rethrow_exception(refusal);
+      if (sequence > std::max(highest_, known_)) throw Error(ErrorCode::kUnavailable, "{}", refusal);
       highest_ = std::max(highest_, sequence);
       answers_[key] = Bytes(std::string("refused"));
     }
@@ -144,7 +144,7 @@ class Series::Search {
  private:
   const Series& series_;
   uint64_t known_;
-  std::map<std::string, std::exception_ptr> refused_;  // In this round.
+  std::map<std::string, std::string> refused_;  // In this round.
   std::map<std::string, std::optional<Bytes>> answers_;
   std::vector<std::string> round_;
   uint64_t highest_ = 0;
@@ -215,7 +215,7 @@ Task<> Series::bridge(uint64_t sequence, Bytes content) const {
   }
   // The last one goes last, since it is what shows that there is nothing to do.
   const auto fill = [&](uint64_t version) -> Task<> {
-    if (!co_await bucket_.store.get_tail(key_of(version), 1, Urgency::kMetadata))
+    if (co_await look_for(bucket_.store, key_of(version)) == Lookup::kAbsent)
       co_await put(key_of(version), content);
   };
   const std::vector versions(needed.begin(), needed.end());

@@ -1,6 +1,7 @@
 #include "stored/catalogue/skipping.h"
 
 #include "base/runtime/scope.h"
+#include "clients/s3/answers.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -31,7 +32,7 @@ Task<> publish_skipping(Bucket bucket, Series series, uint64_t last, uint64_t se
     co_await bucket.store.put(key, {wrap(bucket.key, key, content)}, Urgency::kMetadata);
   std::vector<std::string> keys = keys_between(series, last, sequence);
   co_await parallel_for(keys.size(), kProbesAtOnce, [&](size_t index) -> Task<> {
-    if (co_await bucket.store.get_tail(keys[index], 1, Urgency::kMetadata)) keys[index].clear();
+    if (co_await look_for(bucket.store, keys[index]) != Lookup::kAbsent) keys[index].clear();
   });
   for (const std::string& key : keys) {
     if (!key.empty()) co_await bucket.store.put(key, {wrap(bucket.key, key, content)}, Urgency::kMetadata);

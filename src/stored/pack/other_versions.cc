@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/runtime/scope.h"
+#include "clients/s3/answers.h"
 #include "stored/pack/read_parts.h"
 
 namespace varve {
@@ -62,7 +63,8 @@ class ChosenVersions : public ObjectStore {
     std::set<uint32_t> versions;
     co_await parallel_for(kMaxPackVersion + 1, kMaxPackVersion + 1, [&](size_t index) -> Task<> {
       const auto version = static_cast<uint32_t>(index);
-      if (co_await store_.get_tail(pack_key(pack, version), 1, usual_.urgency())) versions.insert(version);
+      if (co_await look_for(store_, pack_key(pack, version), usual_.urgency()) == Lookup::kSent)
+        versions.insert(version);
     });
     co_return versions;
   }

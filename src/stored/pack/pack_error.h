@@ -20,4 +20,10 @@ class PackError : public Error {
   PackId pack_;
 };
 
+// As ObjectRefused: the pack may be sound, so nothing may delete it on the strength of this.
+class PackRefused : public PackError {
+ public:
+  using PackError::PackError;
+};
+
 }  // namespace varve

@@ -1,11 +1,13 @@
 #include "stored/pack/pack_file.h"
 
+#include <bitset>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
+#include "clients/s3/object_refused.h"
 
 namespace varve {
 namespace {
@@ -33,7 +35,7 @@ auto blaming(PackId pack, const auto& work) {
 }
 
 Task<Bytes> present(PackId pack, Task<std::optional<Bytes>> get) {
-  std::optional<Bytes> bytes = co_await get;
+  std::optional<Bytes> bytes = co_await of_pack(pack, std::move(get));
   if (!bytes) throw PackError(pack, "it is missing from the store");
   co_return *std::move(bytes);
 }
@@ -59,21 +61,49 @@ PackTail open_tail(const Key& key, PackId pack, Bytes tail) {
   return {std::move(directory), std::move(tail)};
 }
 
-// The tail of version 0, or else of the highest. One can replace another while they are asked for.
-Task<std::pair<uint32_t, Bytes>> find_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length) {
-  if (const auto tail = co_await bucket.store.get_tail(pack_key(pack), length, urgency))
-    co_return std::pair(0, *tail);
-  std::optional<std::pair<uint32_t, Bytes>> found;
-  for (int round = 0; round < 2 && !found; ++round) {
-    co_await parallel_for(kMaxPackVersion, kMaxPackVersion, [&](size_t index) -> Task<> {
-      const auto version = static_cast<uint32_t>(index + 1);
-      const auto tail = co_await bucket.store.get_tail(pack_key(pack, version), length, urgency);
+// Goes through a pack's versions in the readers' order: version 0, and then from the highest down. One can
+// replace another while they are asked for. One that the store refuses is passed over like one that is
+// absent.
+class VersionSearch {
+ public:
+  VersionSearch(ObjectStore& store, PackId pack, Urgency urgency)
+      : store_(store), pack_(pack), urgency_(urgency) {}
+
+  // The next version, with its last `length` bytes. Throws if none is left.
+  Task<std::pair<uint32_t, Bytes>> next(size_t length) {
+    std::optional<std::pair<uint32_t, Bytes>> found;
+    const auto ask = [&](uint32_t version) -> Task<> {
+      if (given_[version]) co_return;
+      const auto tail = co_await tail_of(version, length);
       if (tail && (!found || found->first < version)) found.emplace(version, *tail);
-    });
+    };
+    co_await ask(0);
+    for (int round = 0; round < 2 && !found; ++round) {
+      co_await parallel_for(kMaxPackVersion, kMaxPackVersion,
+                            [&](size_t index) { return ask(static_cast<uint32_t>(index + 1)); });
+    }
+    if (!found && refusal_) std::rethrow_exception(refusal_);
+    if (!found) throw PackError(pack_, "it is missing from the store");
+    given_.set(found->first);
+    co_return *std::move(found);
   }
-  if (!found) throw PackError(pack, "it is missing from the store");
-  co_return *std::move(found);
-}
+
+  Task<std::optional<Bytes>> tail_of(uint32_t version, size_t length) {
+    try {
+      co_return co_await of_pack(pack_, store_.get_tail(pack_key(pack_, version), length, urgency_));
+    } catch (const PackRefused&) {
+      refusal_ = std::current_exception();
+    }
+    co_return std::nullopt;
+  }
+
+ private:
+  ObjectStore& store_;
+  PackId pack_;
+  Urgency urgency_;
+  std::bitset<kMaxPackVersion + 1> given_;
+  std::exception_ptr refusal_;
+};
 
 Hooks open_hooks(const Key& key, PackId pack, ByteView stored) {
   return blaming(pack, [&] { return decode<Hooks>(decrypt(key, place_of(pack, "hooks"), stored)); });
@@ -147,11 +177,19 @@ std::optional<Bytes> PackTail::find(Range range) const {
   return bytes.slice(range.offset - start, range.length);
 }
 
+Task<std::optional<Bytes>> of_pack(PackId pack, Task<std::optional<Bytes>> get) {
+  try {
+    co_return co_await get;
+  } catch (const ObjectRefused& refusal) {
+    throw PackRefused(pack, fmt::format("it cannot be read: {}", refusal.what()));
+  }
+}
+
 Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length) {
-  while (true) {
-    auto [version, bytes] = co_await find_tail(bucket, pack, urgency, length);
+  for (VersionSearch search(bucket.store, pack, urgency);;) {
+    auto [version, bytes] = co_await search.next(length);
     if (const size_t needed = directory_size(pack, bytes) + kTrailerSize; needed > bytes.size()) {
-      const auto longer = co_await bucket.store.get_tail(pack_key(pack, version), needed, urgency);
+      const auto longer = co_await search.tail_of(version, needed);
       if (!longer) continue;
       bytes = *longer;
     }
@@ -174,11 +212,18 @@ Task<Hooks> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency) {
   co_return open_hooks(bucket.key, pack, *stored);
 }
 
+// A version that is refused only in part is the one that readers take, so that refusal stands.
 Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
-  std::optional<Bytes> object = co_await bucket.store.get(pack_key(pack), urgency);
-  while (!object)
-    object = co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency, 1)).first),
-                                       urgency);
+  const auto get = [&](uint32_t version) {
+    return of_pack(pack, bucket.store.get(pack_key(pack, version), urgency));
+  };
+  std::optional<Bytes> object;
+  try {
+    object = co_await get(0);
+  } catch (const PackRefused&) {  // NOLINT(bugprone-empty-catch): the search meets it again.
+  }
+  for (VersionSearch search(bucket.store, pack, urgency); !object;)
+    object = co_await get((co_await search.next(kUsualTail)).first);
   co_await verify_pack(bucket.key, pack, *std::move(object));
 }
 

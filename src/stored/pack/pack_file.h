@@ -56,7 +56,11 @@ struct PackTail {
 
 PackTail open_whole(const Key& key, PackId pack, Bytes object);
 
-// It asks for `length` bytes, and for more if the directory is longer.
+// Runs a read of one of the pack's versions, and turns the store's refusal into PackRefused.
+Task<std::optional<Bytes>> of_pack(PackId pack, Task<std::optional<Bytes>> get);
+
+// Of version 0, or else of the highest that the store sends. It asks for `length` bytes, and for more if the
+// directory is longer.
 constexpr size_t kUsualTail = 32 * kKiB;
 Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length = kUsualTail);
 Task<Bytes> fetch_range(Bucket bucket, PackId pack, Range range, Urgency urgency, uint32_t version = 0);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/runtime/scope.h"
+#include "clients/s3/object_refused.h"
 #include "stored/timeline/segment.h"
 
 namespace varve {
@@ -37,8 +38,13 @@ Bytes open_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& 
 
 Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range) {
   const std::string key = timeline_key(id);
-  const auto content = co_await (range ? bucket.store.get_range(key, *range, Urgency::kMetadata)
-                                       : bucket.store.get(key, Urgency::kMetadata));
+  std::optional<Bytes> content;
+  try {
+    content = co_await (range ? bucket.store.get_range(key, *range, Urgency::kMetadata)
+                              : bucket.store.get(key, Urgency::kMetadata));
+  } catch (const ObjectRefused& refusal) {
+    throw Error(ErrorCode::kDamaged, "{} cannot be read: {}", key, refusal.what());
+  }
   if (!content) throw Error(ErrorCode::kDamaged, "{} is missing from the store", key);
   if (range && content->size() != range->length) throw Error(ErrorCode::kDamaged, "{} is cut short", key);
   co_return *content;

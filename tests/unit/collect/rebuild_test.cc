@@ -14,10 +14,10 @@ void take_away(sim::SimStore& store, const Objects& objects) {
   for (const auto& [key, content] : objects) store.objects().erase(key);
 }
 
-std::string compressed_log(size_t first_line) {
+std::string compressed_log(size_t first_line, size_t end = 4000) {
   std::mt19937_64 random(1);
   std::string text;
-  for (size_t line = 0; line < 4000; ++line) {
+  for (size_t line = 0; line < end; ++line) {
     const std::string row = fmt::format("parcel {} scanned\n", random() % 1'000'000'000);
     if (line >= first_line) text += row;
   }
@@ -106,6 +106,54 @@ TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) { rebuild_pack_whose_text_m
 
 // The slow store makes those packs take over half an hour.
 TEST(Rebuild, TakesAsLongAsThosePacksNeed) { rebuild_pack_whose_text_many_copy(true, true); }
+
+TEST(Rebuild, AChainOfCopiesMayBeLongerThanMemory) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    site.rebuild_memory = 3 * compressed_log(0).size();
+    co_await site.resize_journals(512 * kMiB);
+    co_await site.create("g");
+    std::vector<KnownPoint> points;
+    Objects first;
+    for (size_t line = 0; line < 20'000; line += 2000) {
+      co_await site.write("g", 0, compressed_log(line, line + 4000));
+      points.push_back(co_await site.point("g"));
+      const Objects packs = co_await added_by(site.ship("g"), store, "packs/");
+      if (line == 0) first = packs;
+    }
+    take_away(store, first);
+    EXPECT_FALSE((co_await site.check()).damage.at(0).cure.empty());
+    for (const KnownPoint& point : points) co_await site.expect_exact(point);
+  });
+}
+
+// They are many, and any of them might copy from the text of the new one.
+TEST(Rebuild, HopelessPacksNeitherStarveNorBarAnother) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("old");
+    co_await site.create("g");
+    Objects hopeless;
+    for (uint64_t seed = 0; seed < 34; ++seed) {
+      co_await site.write("old", 0, noise(8 * kKiB, seed));
+      hopeless.merge(co_await added_by(site.ship("old"), store, "packs/"));
+    }
+    co_await site.fill("old", 100);
+    co_await site.forget_released_records();
+    Objects fresh;
+    std::vector<KnownPoint> points;
+    for (uint64_t seed = 0; seed < 34; ++seed) {
+      co_await site.write("g", 0, seed == 33 ? compressed_log(0) : noise(8 * kKiB, 200 + seed));
+      points.push_back(co_await site.point("g"));
+      fresh.merge(co_await added_by(site.ship("g"), store, "packs/"));
+    }
+    take_away(store, hopeless);
+    take_away(store, fresh);
+    co_await site.check();
+    for (const KnownPoint& point : points) co_await site.expect_exact(point);
+    store.objects().insert(*fresh.rbegin());
+    co_await site.collect();
+    EXPECT_TRUE(store.objects().contains(fresh.rbegin()->first));
+  });
+}
 
 // A rebuild that waited for the one before would give the journals time to write over what it needs.
 TEST(Rebuild, PacksThatDoNotCopyFromEachOtherWaitForALateListingTogether) {

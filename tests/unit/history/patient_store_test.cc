@@ -22,7 +22,7 @@ class AsIfRelayed : public ReadingStore {
     try {
       co_return co_await read_object(store_, std::move(request));
     } catch (const Error& error) {
-      throw Error(ErrorCode::kUnavailable, "{}", error.what());
+      throw Error(error.code(), "{}", error.what());
     }
   }
 

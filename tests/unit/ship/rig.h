@@ -173,6 +173,7 @@ class Site {
   uint64_t rebuild_memory = 512 * kMiB;    // Of each node, from its next start.
   std::function<Timestamp()> store_clock;  // The same.
   uint64_t uplink = 0;                     // The same. Only collections go by it.
+  uint64_t upload_cache = 0;               // The same.
   bool takes_last_look = true;
   Prices prices = kFreeStore;  // The same.
   Address upkeep_node;         // The same.
@@ -202,6 +203,7 @@ class Site {
          .index_disk = machine.index,
          .journal_size = journal_size_,
          .index_memory = kMiB,
+         .upload_cache = upload_cache,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
          .collect = {.uplink = uplink,
                      .takes_last_look = takes_last_look,
