@@ -1,0 +1,19 @@
+# An upgrade disturbs more than it promises
+
+**Found by** a model tester, in the manual, whose first lines promise more than its last. **State:** open.
+
+## How it showed
+
+An upgrade is said to stop no application. But it replaces each splitter, and a replacement disconnects every NBD client that uses TLS, whose next write then fails.
+
+## Cause
+
+A replacement hands sockets over, but not the state of their TLS sessions. All hosts hand over before any node switches, so the slowest sets the pause.
+
+## What was tried
+
+No fix has been tried.
+
+## Test
+
+`tests/known_issues/truth/upgrade-promise-is-too-wide.py` is the case of the first, and is expected to fail.

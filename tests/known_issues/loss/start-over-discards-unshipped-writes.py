@@ -1,0 +1,34 @@
+"""The bucket is emptied while saved writes wait in the journals. `adopt` starts over, and throws those away,
+though a standby has all that came before them. Here the journals even have every byte of a pinned bookmark.
+
+Right: that bookmark restores. CONTROL=1 leaves the bucket alone.
+"""
+
+import os
+import shutil
+import time
+
+from case_lab import Lab, MiB, main
+
+
+@main
+def scenario():
+    with Lab("--store-latency", "1ms-5ms", "--store-errors", "0", "--store-list-delay", "0s") as lab:
+        lab.varve("group", "create", "g")
+        lab.protect("h", f"g/v={lab.primary('v', os.urandom(MiB))}")
+        lab.varve("wait", "g", "--protected", "--shipped")
+        lab.kill("store")
+        lab.write("h", "g/v", 0, saved := os.urandom(MiB))
+        lab.varve("bookmark", "create", "g", "kept", "--pin")
+        lab.write("h", "g/v", 0, os.urandom(MiB))
+        if os.environ.get("CONTROL"):
+            lab.start("store")
+        else:
+            shutil.rmtree(lab.home / "data/store/objects/varve")
+            lab.start("store")
+            while "bucket-emptied" not in lab.varve("status", "--json", check=False).stdout:
+                time.sleep(0.5)
+            lab.varve("adopt", "--yes")
+        lab.varve("wait", "g", "--protected", "--shipped", "--timeout", "120s")
+        code, images = lab.restore("g@kept")
+        return images != {"v": saved}, f"a bookmark of unshipped, saved writes exits with {code}"
