@@ -1,6 +1,8 @@
 #include "host/splitter/durable_editor.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "base/io/aligned.h"
@@ -9,8 +11,17 @@
 
 namespace varve::splitter {
 
+// FUSE, for one, drops them only when an asynchronous write begins, so a read beside it brings old ones back.
+bool drops_pages_after_direct_writes(const Descriptor& file) {
+  struct statfs system{};
+  if (::fstatfs(file.number(), &system) != 0) return false;
+  const auto type = static_cast<uint32_t>(system.f_type);
+  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC;
+}
+
 void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& size) {
-  if (std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this))) {
+  if (writes_directly_ &&
+      std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this))) {
     const std::shared_lock lock(alone_);
     if (set_direct(true)) {
       write_directly(edits);
@@ -129,12 +140,21 @@ void DurableEditor::patch_sector(Range sector, const Edit& edit) const {
   write_all_at_once(file_, {&write, 1});
 }
 
-// The kernel reports lost pages only once, and keeps them in the cache as if they were on the disk.
+// The kernel reports lost pages only once, and keeps them in the cache as if they were on the disk. It may
+// tell any sync that is under way, so each waits for the word of those that ran beside it.
 void DurableEditor::sync_with(int (*call)(int)) {
+  std::unique_lock lock(counting_syncs_);
+  const uint64_t own = *syncing_.insert(++syncs_).first;
+  lock.unlock();
   if (sync_errno_ == 0 && call(file_.number()) != 0) {
     sync_errno_ = errno;
     ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED);
   }
+  lock.lock();
+  syncing_.erase(own);
+  sync_ended_.notify_all();
+  sync_ended_.wait(lock, [this, last = syncs_] { return syncing_.empty() || *syncing_.begin() > last; });
+  lock.unlock();
   errno = sync_errno_;
   if (errno != 0) throw_errno("cannot sync " + file_.path().string());
 }

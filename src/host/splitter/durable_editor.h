@@ -6,12 +6,18 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <set>
 #include <shared_mutex>
 
 #include "base/io/descriptor.h"
 #include "host/splitter/edit_batch.h"
 
 namespace varve::splitter {
+
+// Whether its file system is known to. A file on any other is written through the cache, as it is read.
+bool drops_pages_after_direct_writes(const Descriptor& file);
 
 class DurableEditor {
  public:
@@ -35,8 +41,13 @@ class DurableEditor {
 
   const Descriptor& file_;
   const std::optional<uint32_t> sector_size_;
+  const bool writes_directly_ = sector_size_ || drops_pages_after_direct_writes(file_);
   std::shared_mutex alone_;  // Shared by syncs, and by batches of whole blocks.
   std::atomic<int> sync_errno_ = 0;
+  std::mutex counting_syncs_;  // Guards the next two.
+  uint64_t syncs_ = 0;
+  std::set<uint64_t> syncing_;
+  std::condition_variable sync_ended_;
 };
 
 }  // namespace varve::splitter

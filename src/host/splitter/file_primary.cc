@@ -160,7 +160,7 @@ class OpenPrimary : public nbd::Source {
   bool is_device_ = tracer_.is_device();
   uint32_t sector_size_ = find_sector_size();
 
-  // A file system drops its cached pages when a direct write ends. A device does so only when one begins.
+  // A device drops its cached pages only when a direct write begins. For a file, see DurableEditor.
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
   DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
