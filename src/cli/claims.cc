@@ -7,7 +7,7 @@
 #include "base/io/descriptor.h"
 #include "base/util/units.h"
 #include "history/point.h"
-#include "host/splitter/lineage.h"
+#include "host/splitter/note_file.h"
 
 namespace varve::cli {
 namespace {
@@ -69,12 +69,10 @@ Claims parse_claims(const std::vector<std::string>& arguments,
       continue;
     }
     if (!fills) throw Error(ErrorCode::kUsage, "--from {:?} makes a clone, which needs --fill", argument);
-    for (const std::string& volume : volumes) {
-      if (is_in(target, volume))
-        add(volume,
-            fmt::format("{}@{}", splitter::VolumeName::parse(source + volume.substr(target.size())).text(),
-                        point));
-    }
+    if ((target.find('/') == std::string::npos) != (source.find('/') == std::string::npos))
+      throw Error(ErrorCode::kUsage, "--from {:?} must name two groups, or two volumes", argument);
+    splitter::VolumeName::parse(source.find('/') == std::string::npos ? source + "/any" : source);
+    add(target, fmt::format("{}@{}", source, point));
   }
   return claims;
 }
@@ -100,10 +98,13 @@ Claims claims_for_standby(Claims claims, Timestamp supersedes_until,
   for (const auto& [volume, path] : paths) {
     const auto name = splitter::VolumeName::parse(volume);
     const splitter::Note note = read_note(state, name);
-    const std::optional<std::string> point = splitter::point_named_for(claims, name);
-    if (point ? note.claim == splitter::sum_of_claim(*point) : note.clean.in_log > supersedes_until)
-      past[name.group] = point && point->starts_with("position:") ? *point : "position:0";
+    const std::optional<splitter::Claim> claim = splitter::claim_for(claims, name);
+    const bool is_position = claim && claim->source == name && claim->point.starts_with("position:");
+    if (claim ? note.find_claim(claim->sum).has_value() : note.clean.in_log > supersedes_until)
+      past[name.group] = is_position ? claim->point : "position:0";
   }
+  // A clone's point is another group's.
+  std::erase_if(claims, [](const auto& entry) { return entry.second.find('@') != std::string::npos; });
   past.merge(claims);
   return past;
 }

@@ -114,6 +114,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   splitter::Announcer announcer(invocation.cluster(), VARVE_VERSION, names);
   settings.splitter.on_failure = std::bind_front(&splitter::Announcer::note_failure, &announcer);
   settings.splitter.on_start = std::bind_front(&splitter::Announcer::note_start, &announcer);
+  settings.splitter.on_delay = std::bind_front(&splitter::Announcer::note_delay, &announcer);
+  for (const std::string& name : names) settings.splitter.named.push_back(splitter::VolumeName::parse(name));
   settings.on_standing_by = [&] {  // It ends a reload.
     invocation.print({{"listen", options.server.listen}, {"exports", Json::array()}, {"stands_by", true}},
                      "");

@@ -24,6 +24,7 @@ Duration left_until(Instant deadline) { return std::max<Duration>(deadline - now
 
 std::string obstacle(const GroupState& state) {
   if (state.volumes.empty()) return "it has no volumes: start `varve protect` on its hosts";
+  if (!state.awaited_disks.empty()) return explain_awaited_disk(state);
   for (const auto& [id, volume] : state.volumes) {
     if (volume.must_vouch() || volume.given_up)
       return fmt::format("the splitter on {} has yet to vouch for {}", volume.host, volume.name);

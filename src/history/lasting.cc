@@ -19,6 +19,12 @@ Task<> require_lasting_present(ClusterClient& cluster, std::string group, std::s
     const GroupState state = (co_await cluster.call_leader(group, LogStatusRequest{}, kLogPatience)).state;
     present = present.value_or(state.time);
     if (!state.is_protected()) break;
+    for (const auto& [id, volume] : state.volumes) {
+      if (!volume.unchecked_since) continue;
+      throw Error(ErrorCode::kFailed,
+                  "the disk of {0}/{1} is still being checked, so {2}. Run `varve wait {0} --checked` first",
+                  group, volume.name, danger);
+    }
     if (is_settled_for_good(state, *present)) co_return;
   }
   throw Error(ErrorCode::kFailed,

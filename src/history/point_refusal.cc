@@ -70,6 +70,7 @@ std::string explain_open_gap(const GroupState& state, const Outage& gap) {
     if (volume.phase == VolumePhase::kResync)
       volumes.push_back(fmt::format("{} on {}", volume.name, volume.host));
   }
+  if (volumes.empty() && is_between_origins(state)) return explain_awaited_disk(state);
   return fmt::format(
       "protection has lapsed since {}, until a splitter has copied {}, or `varve volume retire` has "
       "taken it out",

@@ -74,6 +74,8 @@ struct VolumeAtPoint {
   Position position;
   Timestamp time;  // Zero if the point was a position.
   uint64_t size = 0;
+  Timestamp changed_at;           // It has every change of the group up to then. Zero if that is not known.
+  std::set<std::string> volumes;  // All that it has.
 };
 
 // Resolves a POINT for a host, which may ask only about its own volumes. Nothing if that moment does not have
@@ -84,6 +86,7 @@ struct FindPointRequest {
   std::string group;
   VolumeId volume;
   std::string point;
+  std::vector<std::string> claimed_for;  // It throws kUsage for a `latest` that lacks their saved writes.
 };
 
 constexpr size_t kContentInReply = 2 * kMiB;  // About.

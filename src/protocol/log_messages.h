@@ -79,6 +79,10 @@ struct VolumeView {
   Timestamp retired_at;       // When a volume of this name was last retired, if ever.
   uint32_t bypass_needs = 0;  // As in WriteReply.
   uint64_t volumes_in_group = 0;
+  std::optional<AwaitedDisk> awaited;   // If it has a part in a change of origin.
+  std::vector<std::string> named_with;  // The awaited volumes whose `named_with` is this one.
+  bool awaits_disks = false;            // The group awaits some volume,
+  bool awaits_other_splitters = false;  // or one that no splitter is known to have been given.
 };
 
 // Throws kDenied if the volume belongs to another host.
@@ -102,8 +106,10 @@ struct AttachRequest {
   uint64_t lineage = 0;  // As in Attach.
   std::optional<WriteId>
       last_write;       // If set, it also throws kExists unless that is the volume's last record.
-  Timestamp last_seen;  // These two are as in Attach.
+  Timestamp last_seen;  // The rest is as in Attach.
   uint64_t state_id = 0;
+  std::optional<OriginChange> origin_change;
+  std::vector<std::string> no_longer_named;
 };
 
 // The leader's answer to a volume's frames: see frames.h.

@@ -1,6 +1,8 @@
 // What a splitter asks about its disk's origin: the point that `protect --from` names. Any node answers.
 #pragma once
 
+#include <set>
+
 #include "base/util/ids.h"
 #include "base/util/range.h"
 #include "clients/net/rpc.h"
@@ -29,12 +31,16 @@ constexpr std::string_view kFillPinBegins = "fill-";
 // A host may fill from its own volumes, and from any volume at a bookmark of this name.
 inline std::string bookmark_for_host(std::string_view host) { return "for-host-" + std::string(host); }
 
-// Resolves a point, waits until it is shipped, and pins it in place of earlier origins of that `user`.
-// Throws as resolve_point(), and kUsage if the host may not read it. A point that lacks the volume gives
-// none.
+struct PinnedOrigin {
+  Origin origin;
+  std::set<std::string> volumes;  // All that the point has.
+};
+
+// Resolves a point, waits until it is shipped, and pins it. Throws as resolve_point(), and kUsage if the host
+// may not read it. A point that lacks the volume gives none.
 struct PinOriginRequest {
   static constexpr std::string_view kMethod = "history.pin_origin";
-  using Reply = Origin;
+  using Reply = PinnedOrigin;
   std::string group;
   std::string volume;
   std::string point;
@@ -43,15 +49,30 @@ struct PinOriginRequest {
   bool is_for_fill = false;
   bool may_be_in_gap = false;  // If it is a position.
 
-  // Set for a point that moves on: how many volumes will share this answer. It must be all that the point
-  // has.
-  std::optional<uint64_t> shared_by;
+  // Set for a point that moves on: the volumes that will share this answer. They must be all that the point
+  // has, and `latest` must have all of their saved writes.
+  std::vector<std::string> shared_by;
+};
+
+enum class Unpinning : uint8_t {
+  kEnded,     // The fill or the check is over. The pins of its user's earlier disks go too.
+  kUnused,    // The disk was refused, so only this pin goes.
+  kReplaces,  // The disk is served, so only those earlier ones go.
 };
 
 struct UnpinOriginRequest {
   static constexpr std::string_view kMethod = "history.unpin_origin";
   using Reply = Done;
   Origin origin;
+  Unpinning why = Unpinning::kEnded;
+};
+
+// For a host's own volume: returns once the store has all that the log has now.
+struct AwaitCommitRequest {
+  static constexpr std::string_view kMethod = "history.await_commit";
+  using Reply = Done;
+  std::string group;
+  VolumeId volume;
 };
 
 constexpr size_t kMostOriginRanges = 1024;

@@ -84,6 +84,7 @@ struct CreateBookmarkRequest {
   uint64_t token = 0;  // Random, and the same for each repeat.
   bool scheduled = false;
   std::optional<Timestamp> time;  // An earlier moment to name instead.
+  bool is_for_origin = false;     // It is read for one volume, so the first copy of another does not matter.
 };
 
 struct ListBookmarksRequest {

@@ -193,15 +193,15 @@ Task<std::optional<Mover::Keepsake>> Mover::keep() {
 }
 
 // Until its check has ended, a wrong disk's moment may be wrong with a warning. Then it must be right or
-// refused.
+// refused. A check that has lost its map never ends.
 Task<> Mover::judge(Keepsake keepsake, bool is_final) {
   while (true) {
     try {
       const RestoredPoint point = co_await restore_point(estate_, group_.name, keepsake.bookmark, false);
       ++estate_.tally.restores;
-      co_return require(
-          point.images.at("v") == keepsake.image || (is_wrong_ && !is_final && point.caveats.is_unproven),
-          "{}@{} is not what its disk held", group_.name, keepsake.bookmark);
+      co_return require(point.images.at("v") == keepsake.image ||
+                            (is_wrong_ && (!is_final || loses_its_map_) && point.caveats.is_unproven),
+                        "{}@{} is not what its disk held", group_.name, keepsake.bookmark);
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kInGap && (is_wrong_ || loses_its_map_)) co_return;
       if (error.code() != ErrorCode::kUnavailable) throw;

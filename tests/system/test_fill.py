@@ -498,13 +498,16 @@ def test_volumes_that_fill_from_their_own_latest_get_one_moment_though_a_gap_end
     host.stop()
     lab.start_together(*lab.names("node"))
     only_a = lab.protect("g/a", state=lab.dir / "state", wait=False)
-    wait_until(lambda: "g/a is protected" in only_a.log.read_text(), "one volume to catch up")
+    wait_until(lambda: only_a.log.read_text().count("g/a is protected") == 2, "one volume to catch up")
     only_a.stop()
 
     lab.primary("g/b").unlink()
     with pytest.raises(AssertionError, match="Give each `g@position:"):
         lab.protect("g/b", holds="g@latest", fill=True, wait=False)
-    host = lab.protect("g/a", "g/b", holds="g@latest", fill=True, wait=False)
+    with pytest.raises(AssertionError, match="lacks what a saved") as refused:
+        lab.protect("g/a", "g/b", holds="g@latest", fill=True, wait=False)
+    position = str(refused.value).split("give `")[1].split("`")[0]
+    host = lab.protect("g/a", "g/b", holds=position, fill=True, wait=False)
     wait_until(lambda: "g/b is protected" in host.log.read_text(), "the other's fill to end the gap")
     wait_until(lambda: "takes only an empty disk" in host.log.read_text(), "the first to be refused")
     host.stop()

@@ -25,6 +25,7 @@ void Announcer::begin() {
 }
 
 void Announcer::note_failure(const std::string& volume, std::string_view reason) {
+  delayed_.erase(volume);
   const auto entry = announcement_.volumes.find(volume);
   if (entry == announcement_.volumes.end() || entry->second == reason) return;
   entry->second = reason.substr(0, kLongestAnnouncedText);
@@ -32,9 +33,14 @@ void Announcer::note_failure(const std::string& volume, std::string_view reason)
   changed_.notify();
 }
 
+void Announcer::note_delay(const std::string& volume, std::string_view reason) {
+  note_failure(volume, reason);
+  delayed_.insert(volume);
+}
+
 bool Announcer::has_failed(const std::string& volume) const {
   const auto entry = announcement_.volumes.find(volume);
-  return entry != announcement_.volumes.end() && !entry->second.empty();
+  return entry != announcement_.volumes.end() && !entry->second.empty() && !delayed_.contains(volume);
 }
 
 void Announcer::note_certificate(std::string id) {

@@ -14,6 +14,7 @@ class Announcer {
   void begin();
 
   void note_failure(const std::string& volume, std::string_view reason);
+  void note_delay(const std::string& volume, std::string_view reason);
   void note_start(const std::string& volume) { note_failure(volume, ""); }
   bool has_failed(const std::string& volume) const;
   void note_certificate(std::string id);
@@ -27,6 +28,7 @@ class Announcer {
 
   ClusterClient& cluster_;
   HostAnnouncement announcement_;
+  std::set<std::string> delayed_;  // They are announced as failed ones are, but may yet start.
   std::string certificate_;
   bool has_begun_ = false;
   uint64_t changes_ = 1;

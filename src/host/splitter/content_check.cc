@@ -15,9 +15,10 @@ constexpr uint64_t kLongestSpan = 16 * kGiB;
 }  // namespace
 
 Task<std::optional<VolumeAtPoint>> ContentCheck::find(const VolumeView& view, std::string point,
-                                                      Duration patience) {
+                                                      Duration patience,
+                                                      std::vector<std::string> claimed_for) {
   replica_.host.establish();
-  const FindPointRequest request{replica_.name.group, view.id, std::move(point)};
+  const FindPointRequest request{replica_.name.group, view.id, std::move(point), std::move(claimed_for)};
   co_return co_await replica_.host.cluster.call_any(request, 4 * patience, Lane::kBulk);
 }
 
@@ -59,7 +60,7 @@ Task<std::optional<std::string>> ContentCheck::compare_span(DigestVolumeRequest 
     }
     if (difference) co_return;
     const auto differs = [&](Range range) { note("it differs", range); };
-    note("it cannot be read", co_await check_digests(replica_.primary, reply, differs));
+    note("it cannot be read", co_await check_digests(replica_.origin.raw(), reply, differs));
   };
   const uint64_t end = request.ranges.front().end();
   const std::optional<uint64_t> covered =

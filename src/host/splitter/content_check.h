@@ -10,8 +10,9 @@ class ContentCheck {
  public:
   explicit ContentCheck(Replica& replica) : replica_(replica) {}
 
-  // Nothing if that point does not have the volume.
-  Task<std::optional<VolumeAtPoint>> find(const VolumeView& view, std::string point, Duration patience);
+  // As FindPointRequest.
+  Task<std::optional<VolumeAtPoint>> find(const VolumeView& view, std::string point, Duration patience,
+                                          std::vector<std::string> claimed_for = {});
 
   // Says why the disk is not shown to hold `point`, or without one the log's end. Nothing if it does hold it.
   // A device may be longer. After an outage, a call goes on where the last one had got to.

@@ -1,12 +1,9 @@
-// What each `--from ... --fill` meant when a state directory first acted on it. The options may stay on a
-// command line for years, while `latest` moves on and volumes are added.
+// What release 0.4.0 kept of each `--from ... --fill`, where the log now has it. It is only read.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "base/io/disk.h"
-#include "base/runtime/sync.h"
 #include "base/util/ids.h"
 #include "base/util/time.h"
 
@@ -19,29 +16,7 @@ struct FillEntry {
   Timestamp asked;                   // The log's time just before that.
 };
 
-class FillBook {
- public:
-  // `claims` are as in SplitterOptions. An entry is dropped when a command line without its point fills a
-  // disk.
-  FillBook(Disk& disk, const std::map<std::string, std::string>& claims);
-
-  // `claim` is GROUP=SOURCE@POINT. Returns false if an earlier process acted on it without this volume.
-  Task<bool> enrol(std::string claim, GroupId group, std::string volume);
-
-  // After enrol(). Gives `begin` the position that the claim's first volume got, and takes that from it if
-  // this is the first.
-  using Begin = std::function<Task<Position>(FillEntry)>;
-  Task<> act(std::string claim, Timestamp asked, Begin begin);
-
- private:
-  Task<> save();
-
-  Disk& disk_;
-  std::set<std::string> points_;
-  std::map<std::string, FillEntry> entries_;  // By claim.
-  std::set<std::string> new_;                 // Those that this process has entered.
-  std::map<std::string, Semaphore> acting_;
-  Semaphore turn_{1};
-};
+// `claim` is GROUP=SOURCE@POINT. An empty entry if there is none.
+Task<FillEntry> find_in_fill_book(Disk& state, std::string claim);
 
 }  // namespace varve::splitter

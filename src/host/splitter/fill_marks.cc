@@ -33,6 +33,21 @@ Task<std::vector<Range>> find_marks(Primary& disk) {
   co_return marked;
 }
 
+std::optional<uint64_t> find_foreign_byte(ByteView content, uint64_t offset, uint64_t size, bool has_marks) {
+  std::vector<uint8_t> expected(content.size());
+  for (const Range& place : mark_places(size)) {
+    const Range part = place.within({offset, content.size()});
+    if (!part.empty())
+      copy_bytes(mark_for(place).slice(part.offset - place.offset, part.length),
+                 &expected[part.offset - offset]);
+  }
+  if (std::equal(expected.begin(), expected.end(), content.data())) return std::nullopt;
+  for (size_t at = 0; at < content.size(); ++at) {
+    if (content[at] != expected[at] && (has_marks || content[at] != 0)) return offset + at;
+  }
+  return std::nullopt;
+}
+
 BytesUnderMarks::BytesUnderMarks(uint64_t size) {
   for (const Range& place : mark_places(size)) places_.add(place);
 }

@@ -17,6 +17,10 @@ Bytes mark_for(Range place);
 // The places of `disk` that hold their marks.
 Task<std::vector<Range>> find_marks(Primary& disk);
 
+// Where `content`, which lies at `offset` of a disk that is filled to `size`, first differs from zeros and
+// the marks. Unless `has_marks`, those may be missing in any part.
+std::optional<uint64_t> find_foreign_byte(ByteView content, uint64_t offset, uint64_t size, bool has_marks);
+
 // The origin's bytes for those places, which wait in memory.
 class BytesUnderMarks {
  public:

@@ -3,7 +3,7 @@
 
 #include "host/splitter/bypass_file.h"
 #include "host/splitter/copier.h"
-#include "host/splitter/fill_book.h"
+#include "host/splitter/origin_request.h"
 #include "protocol/read_runs.h"
 
 namespace varve::splitter {
@@ -20,7 +20,7 @@ struct Host {
   CopyThrottle throttle;
   size_t volumes = 1;
   Timestamp supersedes_until;  // These two are as in SplitterOptions.
-  std::map<std::string, std::string> claims;
+  Claims claims;
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore rechecking{1};
   Semaphore checking_content{8};
@@ -42,7 +42,9 @@ struct Host {
   std::map<std::string, Instant> next_stall_warning;  // By group.
   std::map<std::string, size_t> volumes_in;           // By group.
   BypassFile bypasses{state, cluster};
-  FillBook fill_book{state, claims};
+  std::vector<VolumeName> named;  // These two are as in SplitterOptions.
+  std::function<void(const std::string& volume, std::string_view reason)> on_delay;
+  std::map<std::string, SharedRequest> origin_requests;  // By GROUP=SOURCE@POINT.
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

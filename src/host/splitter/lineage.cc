@@ -21,19 +21,6 @@ bool is_behind(const Note& note, const VolumeView& view) {
 
 }  // namespace
 
-std::optional<std::string> point_named_for(const std::map<std::string, std::string>& claims,
-                                           const VolumeName& name) {
-  for (const std::string& key : {name.text(), name.group}) {
-    if (const auto claim = claims.find(key); claim != claims.end()) return claim->second;
-  }
-  return std::nullopt;
-}
-
-uint64_t Lineage::claim_sum() const {
-  const std::optional<std::string> point = named_point();
-  return point ? sum_of_claim(*point) : 0;
-}
-
 // Devices change places in a reboot, so one without a name is known only while it is found as it was left.
 // The same holds for a half-filled disk, since its map speaks only of the bytes that it had. A disk that has
 // been emptied is another, whatever it is called.
@@ -45,16 +32,38 @@ bool Lineage::may_be_a_twin() const {
 
 // Whoever empties a disk that `--from` has spoken of expects its point back. To empty any other primary is
 // only to write it, and a rollback undoes that.
-Task<> Lineage::see_if_emptied() {
-  if (!named_point() && note_.claim == 0) co_return;
-  const bool was_changed = replica_.was_changed_while_away || note_.outside_change;
-  if (was_changed && !is_vetted_ && !is_emptied_ && !note_.origin.is_new)
-    is_emptied_ = !co_await find_data(replica_.origin.raw());
+Task<> Lineage::see_if_emptied(bool may_be_unseen) {
+  if (!claim_ && note_.claim == 0) co_return;
+  const bool was_changed =
+      replica_.was_changed_while_away || note_.outside_change || note_.has_ended || may_be_unseen;
+  if (was_changed && !is_vetted_ && !is_emptied_) is_emptied_ = !co_await find_data(replica_.origin.raw());
 }
 
 bool Lineage::is_in_question() const {
   return (replica_.has_another_primary && !is_vetted_) || may_be_a_twin() || note_.origin.is_new ||
-         replica_.origin.is_filling() || (named_point() && claim_sum() != note_.claim);
+         replica_.origin.is_filling() || has_unused_claim();
+}
+
+Task<bool> Lineage::may_pass_through() {
+  if (has_unused_claim() || note_.origin.is_new) co_return false;
+  co_await see_if_emptied(true);
+  const bool is_the_same = !replica_.has_another_primary && !may_be_a_twin();
+  if (!is_the_same && (claim_ || has_asked_log_)) co_return false;
+  const VolumeView unknown;
+  co_await refuse_half_a_fill(replica_, unknown, is_the_same, false);
+  co_return true;
+}
+
+// Nothing has been promised on such a disk, so a start that is not its continuation forgets it.
+Task<> Lineage::review_unserved_origin(const VolumeView& view) {
+  if (!note_.origin.is_new || is_vetted_) co_return;
+  is_vetted_ = co_await can_resume_unserved(replica_, view);
+  if (is_vetted_) co_return;
+  replica_.origin.end();
+  note_.origin.is_new = false;
+  note_.lineage = 0;
+  replica_.has_another_primary = true;
+  note_.forget_last_claim();
 }
 
 bool Lineage::is_known(const VolumeView& view) const {
@@ -75,20 +84,24 @@ bool Lineage::is_known(const VolumeView& view) const {
 Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience) {
   refuse_half_a_rollback(view);
   is_vetted_ = is_vetted_ || is_served;
-  co_await see_if_emptied();
+  has_asked_log_ = true;
+  co_await review_unserved_origin(view);
+  const bool was_removed = view.id == VolumeId{} && !note_.sessions.empty() &&
+                           (view.group.id != note_.group || view.retired_at != Timestamp{});
+  if (!has_unused_claim()) co_await see_if_emptied(was_removed);
   const bool is_present = is_known(view);
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
   if (!is_present && !is_served && note_.forbid_going_alone()) co_await replica_.ledger.save();
   // A `--from` that was left on the command line spoke of the disk that an earlier process took.
-  const bool has_claim =
-      named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));
+  const bool has_claim = claim_ && !is_served && (has_unused_claim() || (!is_present && is_vetted_));
   // But a volume that has been deleted, with its disk, leaves nothing that it could have spoken of.
-  const bool is_made_anew = named_point() && !is_vetted_ && is_emptied_ && view.id == VolumeId{};
+  const bool is_made_anew =
+      !is_vetted_ && (is_emptied_ || replica_.has_another_primary) && view.id == VolumeId{};
   bool is_claimed = false;
-  if (replica_.host.fills && (has_claim || is_made_anew)) {
-    is_claimed = co_await begin_fill(replica_, view, named_point().value(), patience);
+  if (claim_ && replica_.host.fills && (has_claim || is_made_anew)) {
+    is_claimed = co_await begin_fill(replica_, view, *claim_, patience);
   } else if (has_claim && has_points(view)) {
-    is_claimed = co_await check_named_point(view, patience);
+    is_claimed = co_await begin_check(replica_, content_, view, *claim_, patience);
   }
   if (!is_claimed) co_await refuse_half_a_fill(replica_, view, is_present, is_served);
   // A host may read only the history of its present volumes.
@@ -103,6 +116,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   }
   const bool was_left_behind = (note_.lineage != 0 || is_emptied_) && view.id != VolumeId{};
   const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
+  if (!is_claimed && !has_consent && !is_vetted_) refuse_awaited_volume(view);
   const bool must_hold_latest =
       !is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind);
   if (must_hold_latest) co_await require_latest(view, is_served, patience);
@@ -113,27 +127,20 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
     if (!is_claimed) replica_.origin.end();
   }
   if (is_claimed || !is_present || note_.lineage == 0) draw(view);
-  if (named_point()) note_.claim = claim_sum();
+  if (claim_ && (is_claimed || has_unused_claim()))
+    note_.use_claim({claim_->sum, is_claimed ? note_.origin.point.position : Position{}});
 }
 
-// False if that point does not have the volume.
-Task<bool> Lineage::check_named_point(const VolumeView& view, Duration patience) {
-  const std::string point = named_point().value();
-  std::optional<std::string> difference;
-  try {
-    const std::optional<VolumeAtPoint> found = co_await content_.find(view, point, patience);
-    if (!found) co_return false;
-    difference = co_await begin_check(replica_, content_, view, *found, patience);
-  } catch (const Error& error) {
-    if (!is_final(error)) throw;
-    difference = error.what();
-  }
-  if (!difference) co_return true;
-  throw Error(ErrorCode::kUsage,
-              "this disk is not shown to hold {}@{}: {}\nNothing was changed. Restore that point onto it "
-              "again, or leave `--from` out if it is the volume's present disk. To go on from it as it is, "
-              "put `--supersede {}` in its place: earlier points stay",
-              replica_.name.group, point, *difference, format_time(view.time));
+// It has no point yet that its disk could be compared with.
+void Lineage::refuse_awaited_volume(const VolumeView& view) const {
+  if (!view.awaited || view.awaited->named_with.empty() || has_points(view)) return;
+  const std::string& from = view.awaited->from;
+  throw Error(
+      ErrorCode::kUsage,
+      "it was to be filled from {}, with the other volumes of its group\nNothing was changed. Fill an "
+      "empty disk from their moment, {}@position:{}. To go on from this disk as it is, give "
+      "`--supersede {}`",
+      from, from.substr(0, from.find('@')), view.awaited->position.value, format_time(view.time));
 }
 
 Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration patience) {
@@ -159,7 +166,7 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
       "lacks, or to go on from it anyway, add "
       "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest to another disk",
       replica_.name.group, *difference, format_time(view.time),
-      note_.claim != 0 && claim_sum() == note_.claim
+      claim_ && !has_unused_claim()
           ? "use an empty state directory, since this one has used that `--from` before"
           : fmt::format("add the `--from {}@POINT` that the restore printed", replica_.name.group),
       is_emptied_ ? "empty" : "stale", replica_.host.fills ? " or is to be filled" : "");

@@ -10,19 +10,16 @@
 
 namespace varve::splitter {
 
-// `claims` are as in SplitterOptions.
-std::optional<std::string> point_named_for(const std::map<std::string, std::string>& claims,
-                                           const VolumeName& name);
-
-// As a note keeps it.
-inline uint64_t sum_of_claim(const std::string& point) { return checksum(Bytes(point)) | 1; }
-
 class Lineage {
  public:
   explicit Lineage(Replica& replica) : replica_(replica), note_(replica.ledger.note()), content_(replica) {}
 
   // The host itself can see that its note may not speak for this disk. It is not served before claim().
   bool is_in_question() const;
+
+  // For a volume whose protection has ended: whether its disk may be served with no word of the log. Throws
+  // kUsage for one that never may.
+  Task<bool> may_pass_through();
 
   // Before an attachment. Gives the note a lineage, which the caller saves, or throws kUsage. The verdict
   // holds only while the volume's last record is that of `view`. A disk that `is_served` cannot be compared.
@@ -35,14 +32,12 @@ class Lineage {
   bool holds_a_point() const { return holds_a_point_; }
 
  private:
-  std::optional<std::string> named_point() const {
-    return point_named_for(replica_.host.claims, replica_.name);
-  }
-  uint64_t claim_sum() const;
+  bool has_unused_claim() const { return claim_ && !note_.find_claim(claim_->sum); }
+  Task<> review_unserved_origin(const VolumeView& view);
+  void refuse_awaited_volume(const VolumeView& view) const;
   bool may_be_a_twin() const;
-  Task<> see_if_emptied();
+  Task<> see_if_emptied(bool may_be_unseen = false);
   bool is_known(const VolumeView& view) const;
-  Task<bool> check_named_point(const VolumeView& view, Duration patience);
   Task<> require_latest(const VolumeView& view, bool is_served, Duration patience);
   void refuse_half_a_rollback(const VolumeView& view);
   void begin_anew(const VolumeView& view);
@@ -51,6 +46,8 @@ class Lineage {
   Replica& replica_;
   Note& note_;
   ContentCheck content_;
+  std::optional<Claim> claim_ = claim_for(replica_.host.claims, replica_.name);
+  bool has_asked_log_ = false;
   bool is_vetted_ = false;   // This process serves the disk, or has accepted it without the note's word.
   bool is_emptied_ = false;  // It is not as it was left, and holds nothing but zeros.
   bool holds_a_point_ = false;

@@ -8,6 +8,7 @@ namespace varve::splitter {
 namespace {
 
 constexpr SealedKind kNote{"varve note", 1};
+constexpr size_t kClaimsKept = 64;
 
 bool began_before_ours(const Note& note, const VolumeView& view) {
   return view.group.id == note.group && view.state.session_began <= note.synced.position;
@@ -30,6 +31,25 @@ void upgrade(Note& note) {
 }
 
 }  // namespace
+
+std::optional<UsedClaim> Note::find_claim(uint64_t sum) const {
+  const auto used = std::ranges::find(used_claims, sum, &UsedClaim::sum);
+  if (used != used_claims.end()) return *used;
+  return sum == claim ? std::optional(UsedClaim{sum}) : std::nullopt;
+}
+
+void Note::use_claim(UsedClaim used) {
+  if (claim != 0 && used_claims.empty()) used_claims.push_back({claim});
+  std::erase_if(used_claims, [&](const UsedClaim& other) { return other.sum == used.sum; });
+  // The first is the likeliest to have stayed on a command line.
+  if (used_claims.size() >= kClaimsKept) used_claims.erase(used_claims.begin() + 1);
+  claim = used_claims.emplace_back(used).sum;
+}
+
+void Note::forget_last_claim() {
+  if (!used_claims.empty()) used_claims.pop_back();
+  claim = used_claims.empty() ? 0 : used_claims.back().sum;
+}
 
 Bytes seal_note(const Note& note) { return kNote.seal_in_pages(encode(note)); }
 

@@ -155,6 +155,10 @@ struct Note {
     rollback_promises.clear();
   }
 
+  std::optional<UsedClaim> find_claim(uint64_t sum) const;
+  void use_claim(UsedClaim used);
+  void forget_last_claim();
+
   bool is_ours(Session session) const { return std::ranges::count(sessions, session) > 0; }
 };
 

@@ -16,6 +16,15 @@ std::optional<Note> open_if_whole(const std::optional<Bytes>& sealed) {
 
 }  // namespace
 
+Task<Note> peek_at_note(Disk& disk, VolumeName name) {
+  for (const char* copy : {"", ".spare", ""}) {
+    const std::optional<Bytes> sealed = co_await disk.load(note_name(name) + copy);
+    if (!sealed) break;
+    if (std::optional<Note> note = open_if_whole(sealed)) co_return std::move(*note);
+  }
+  co_return Note{};
+}
+
 Task<Note> NoteFile::load() {
   const std::optional<Bytes> main = co_await disk_.load(name_);
   if (!main) co_return Note{};

@@ -4,9 +4,15 @@
 #pragma once
 
 #include "base/io/disk.h"
+#include "host/splitter/claim.h"
 #include "host/splitter/note.h"
 
 namespace varve::splitter {
+
+inline std::string note_name(const VolumeName& name) { return name.group + "@" + name.volume + ".note"; }
+
+// For a note that may be being saved. An empty one if there is none.
+Task<Note> peek_at_note(Disk& disk, VolumeName name);
 
 class NoteFile {
  public:

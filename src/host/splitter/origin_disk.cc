@@ -11,6 +11,8 @@ constexpr Duration kPatience = 1min;
 constexpr uint64_t kFetchGrain = 64 * kKiB;
 constexpr uint64_t kLongestPart = kMiB;
 constexpr size_t kReadsAtOnce = 16;
+constexpr int kTriesToRead = 3;
+constexpr size_t kExtentsAtOnce = 1024;
 constexpr uint64_t kHostsReplacedBytes = 256 * kMiB;
 
 // They take about 100 MB. Past that, writes that would add more wait for the fill or the check.
@@ -49,6 +51,7 @@ bool is_final(const Error& error) {
 OriginDisk::OriginDisk(Primary& disk, Host& host, std::string file, Ledger& ledger, Sentry& sentry)
     : disk_(disk),
       cluster_(host.cluster),
+      ledger_(ledger),
       note_(ledger.note().origin),
       sentry_(sentry),
       map_(host.state, std::move(file)),
@@ -60,26 +63,96 @@ Task<> OriginDisk::open() {
   has_map_ = co_await map_.load(note_.map) && map_->bytes <= note_.most_pending;
   if (is_filling() && disk_.size() < note_.point.size) has_map_ = false;
   if (is_filling()) under_marks_ = BytesUnderMarks(note_.point.size);
-  if (is_checking() && !has_map_) end(OriginStage::kRefuted);
+  if (is_checking() && !has_map_) abandon_check();
+  if (is_filling() && has_map_) has_map_ = co_await is_as_mapped();
+  looks_first_ = !disk_.can_shrink();
 }
 
-Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pending) {
+// A device tells no holes, so only its marks are read now, and the rest just before it is filled.
+Task<bool> OriginDisk::is_as_mapped() {
+  std::optional<uint64_t> foreign = co_await find_foreign_data(mark_places(note_.point.size));
+  // Otherwise a file's times tell.
+  const bool must_search = note_.is_new || (disk_.can_shrink() && !ledger_.note().stopped);
+  for (Range rest{0, must_search ? note_.point.size : 0}; !rest.empty() && !foreign;) {
+    const std::vector<nbd::Extent> extents = co_await disk_.extents(rest, kExtentsAtOnce);
+    std::vector<Range> data;
+    for (const nbd::Extent& extent : extents) {
+      if (!extent.is_hole) data.push_back({rest.offset, extent.length});
+      rest = Range::between(rest.offset + extent.length, rest.end());
+    }
+    foreign = co_await find_foreign_data(std::move(data));
+  }
+  co_return !foreign;
+}
+
+// Nobody may write those ranges meanwhile.
+Task<std::optional<uint64_t>> OriginDisk::find_foreign_data(std::vector<Range> ranges) {
+  std::vector<Range> untouched;
+  for (const Range& range : pending_in(ranges))
+    std::ranges::copy(map_->begun.gaps_in(range), std::back_inserter(untouched));
+  untouched = in_parts(untouched);
+  std::optional<uint64_t> foreign;
+  co_await parallel_for(untouched.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    if (foreign) co_return;
+    const Range part = untouched[index];
+    const Bytes content = co_await disk_.scan(part.offset, part.length);
+    if (!foreign) foreign = find_foreign_byte(content, part.offset, note_.point.size, !note_.is_new);
+  });
+  co_return foreign;
+}
+
+Task<bool> OriginDisk::holds_only_origin() {
+  const Range whole{0, note_.point.size};
+  RangeSet written = map_->begun;
+  for (const Range& range : map_->ranges.gaps_in(whole)) written.add(range);
+  const std::vector<Range> parts = in_parts(written.parts_in(whole));
+  bool is_same = true;
+  co_await parallel_for(parts.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    const Range part = parts[index];
+    const Bytes found = co_await disk_.scan(part.offset, part.length);
+    const Bytes right = co_await read_origin(std::vector(1, part));
+    for (size_t at = 0; at < part.length && is_same; ++at) {
+      is_same = found.data()[at] == right.data()[at] ||
+                (found.data()[at] == 0 && map_->begun.contains({part.offset + at, 1}));
+    }
+  });
+  co_return is_same;
+}
+
+void OriginDisk::require_checked() const {
+  if (stage() == OriginStage::kEnded || is_filling()) return;
+  throw Error(ErrorCode::kFailed,
+              "its disk is still being checked against its `--from`, so nothing was changed. Run `varve wait "
+              "{} --checked` first",
+              note_.point.group);
+}
+
+Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pending, bool has_own_writes) {
   const uint64_t map = runtime().random() | 1;
-  if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending));
+  if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending), has_own_writes);
   has_map_ = true;
+  looks_first_ = false;
   under_marks_ = BytesUnderMarks(stage == OriginStage::kFilling ? origin.size : 0);
   note_ = {.stage = stage,
            .point = std::move(origin),
            .disk = disk_id_,
            .map = map,
            .most_pending = map_->bytes,
-           .is_new = true};
+           .is_new = true,
+           .has_own_writes = has_own_writes};
 }
 
 void OriginDisk::end(OriginStage stage) {
   note_.stage = stage;
   replaced_.forget({0, kMaxVolumeSize});
   changed_.notify();
+}
+
+void OriginDisk::abandon_check() {
+  const Range whole{0, std::min(note_.point.size, disk_.size())};
+  for (const Range& range : has_map_ ? map_->ranges.parts_in(whole) : std::vector{whole})
+    ledger_.mark_dirty(range);
+  end(OriginStage::kAbandoned);
 }
 
 Task<> OriginDisk::stop() {
@@ -156,6 +229,7 @@ Task<std::vector<nbd::Extent>> OriginDisk::extents(Range range, size_t at_most) 
 Task<Range> OriginDisk::prepare_resize(uint64_t size) {
   if (is_filling() && size < note_.point.size)
     throw Error(ErrorCode::kFailed, "it cannot shrink until it has been filled: see `varve wait --filled`");
+  if (size < disk_.size()) require_checked();
   return disk_.prepare_resize(size);
 }
 
@@ -192,6 +266,19 @@ Task<> OriginDisk::fetch(std::vector<Range> ranges) {
     }
     co_await fill(std::move(records));
   });
+}
+
+Task<> OriginDisk::fetch_what_is_sound(std::vector<Range> ranges) {
+  const auto try_to_fetch = [this](std::vector<Range> some) -> Task<> {
+    try {
+      co_await fetch(std::move(some));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+    }
+  };
+  co_await try_to_fetch(ranges);
+  co_await parallel_for(ranges.size(), kReadsAtOnce,
+                        [&](size_t index) { return try_to_fetch(std::vector(1, ranges[index])); });
 }
 
 // A cancelled edit may still land, so its range must stay reserved, and its caller may only stop waiting.
@@ -235,6 +322,13 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
   if (ranges.empty()) co_return;
+  if (looks_first_) {
+    if (const std::optional<uint64_t> offset = co_await find_foreign_data(ranges)) {
+      throw Error(ErrorCode::kDamaged,
+                  "another program has written its disk at offset {}, and the fill does not overwrite that",
+                  *offset);
+    }
+  }
   RangeSet own;
   for (const Range& range : ranges) own.add(range);
   std::vector<Edit> edits;
@@ -245,6 +339,12 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
                            : make_write(offset, record.payload.slice(offset - record.offset, length))});
     }
   }
+  std::vector<Range> changing;  // Zeros over zeros change nothing, and may be most of the disk.
+  for (const Edit& edit : edits) {
+    const Range range = changed_by(edit.record);
+    if (edit.record.kind != RecordKind::kZero || !spares_marks) changing.push_back(range);
+  }
+  co_await note_begun(std::move(changing));
   co_await edit_raw(std::move(edits));
   co_await note_filled(ranges);
 }
@@ -271,6 +371,13 @@ Task<> OriginDisk::fill_all_but(std::vector<Range> ranges) {
 Task<> OriginDisk::fill_before_last_mark(std::vector<Range> written) {
   const std::vector<Range> marks = co_await find_marks(disk_);
   if (std::ranges::all_of(marks, std::bind_front(touches, written))) co_await fill_all_but(written);
+}
+
+Task<> OriginDisk::note_begun(std::vector<Range> ranges) {
+  std::erase_if(ranges, [this](Range range) { return map_->begun.contains(range); });
+  if (ranges.empty()) co_return;
+  PendingChange change{.begun = std::move(ranges)};
+  co_await map_.commit(std::move(change));
 }
 
 Task<> OriginDisk::note_filled(std::vector<Range> ranges) {
@@ -304,27 +411,46 @@ Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
   }
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
+  co_await note_begun(ranges);
   co_await apply_unanswered(disk_, std::move(batch.edits));
   co_await note_filled(ranges);
   batch.line->note_durable(batch.place);
 }
 
-// A write must not fail for the check's sake, so the check fails in its place.
+Task<std::optional<Bytes>> OriginDisk::read_before_write(Range range) {
+  for (int tries = 0; tries < kTriesToRead; ++tries) {
+    try {
+      co_return co_await disk_.read(range.offset, range.length);
+    } catch (const Error& error) {
+      spdlog::warn("reading what a write replaces: {}", error.what());
+    }
+  }
+  co_return std::nullopt;
+}
+
+// A write must not fail for the check's sake. If the map takes no entry, memory keeps it until the next one,
+// and the note, which needs no new room, tells a later start that the file is behind.
 Task<> OriginDisk::write_unchecked(EditBatch batch, std::vector<Range> ranges) {
   co_await wait_for_room();
   PendingChange change{.removed = in_parts(ranges)};
-  try {
-    co_await parallel_for(change.removed.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
-      const Range part = change.removed[index];
-      const Bytes before = co_await disk_.read(part.offset, part.length);
-      if (is_checking()) replaced_.keep(part.offset, before);
-      change.sums.push_back(OverwrittenSum::of(part.offset, before));
-    });
-    // The check may have covered them meanwhile, and ended.
-    if (is_checking() && !pending_in(ranges).empty()) co_await map_.commit(std::move(change));
-  } catch (const Error& error) {
-    spdlog::error("a write replaces bytes that could not be checked: {}", error.what());
-    if (is_checking()) end(OriginStage::kRefuted);
+  co_await parallel_for(change.removed.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    const Range part = change.removed[index];
+    const std::optional<Bytes> before = co_await read_before_write(part);
+    if (!before || !is_checking()) co_return;
+    replaced_.keep(part.offset, *before);
+    change.sums.push_back(OverwrittenSum::of(part.offset, *before));
+  });
+  // The check may have covered them meanwhile, and ended.
+  const auto is_needed = [&] { return is_checking() && !pending_in(ranges).empty(); };
+  if (is_needed() && change.sums.size() < change.removed.size()) {
+    note_.has_blind_spot = true;
+    co_await deliver(ledger_.save(), Promise<>());
+  }
+  bool is_saved = true;
+  if (is_needed()) is_saved = co_await map_.commit_or_keep(std::move(change));
+  if (!is_saved) {
+    note_.most_pending = map_->bytes;
+    co_await deliver(ledger_.save(), Promise<>());
   }
   co_await disk_.apply(std::move(batch));
 }

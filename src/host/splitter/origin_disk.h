@@ -2,7 +2,7 @@
 // this, so nothing that reads a primary can take an unfilled range for the volume's bytes.
 //
 //                    A read of a pending range       A write to one
-//   While filling    First fetches it to the disk    Reaches the disk, then the map, and is then answered
+//   While filling    First fetches it to the disk    Is noted as begun, made, noted as made, and answered
 //   While checking   Reads the disk                  First puts the old bytes' checksum in the map
 #pragma once
 
@@ -22,14 +22,18 @@ class OriginDisk : public Primary {
   // It tells `sentry` of its own edits.
   OriginDisk(Primary& disk, Host& host, std::string file, Ledger& ledger, Sentry& sentry);
 
-  // After the note has been loaded.
+  // After the note has been loaded. A half-filled disk that has data which its map cannot account for counts
+  // as having lost that.
   Task<> open();
 
   // The caller saves the note. The disk is to hold `origin` in the `pending` ranges.
-  Task<> begin(OriginStage stage, Origin origin, std::vector<Range> pending);
+  Task<> begin(OriginStage stage, Origin origin, std::vector<Range> pending, bool has_own_writes = false);
 
   // From now on the disk is the volume as it is.
   void end(OriginStage stage = OriginStage::kEnded);
+
+  // What has not been compared becomes dirty, so that history gets it from the disk.
+  void abandon_check();
 
   // Returns once its own edits have ended, and begins no more.
   Task<> stop();
@@ -50,6 +54,16 @@ class OriginDisk : public Primary {
   // Makes writes and zeroings of the origin's bytes, as far as they are still pending.
   Task<> fill(std::vector<Record> records, bool spares_marks = true);
   Task<> fetch(std::vector<Range> ranges);
+  Task<> fetch_what_is_sound(std::vector<Range> ranges);  // It leaves out those that history has damaged.
+
+  // Someone else may have written the disk, so from now on the fill reads a range before it writes it.
+  void look_before_filling() { looks_first_ = true; }
+
+  // For a fill that no client has written: whether all that it has put on the disk is still there.
+  Task<bool> holds_only_origin();
+
+  // Throws kFailed while history may not be what the disk holds. Nothing may be destroyed on its word then.
+  void require_checked() const;
 
   // What is pending, and does not wait in memory either.
   std::vector<Range> missing_in(const std::vector<Range>& ranges) const;
@@ -94,13 +108,18 @@ class OriginDisk : public Primary {
   Task<> fill_now(std::vector<Record> records, bool spares_marks);
   Task<> fill_all_but(std::vector<Range> ranges);
   Task<> fill_before_last_mark(std::vector<Range> written);
+  Task<std::optional<uint64_t>> find_foreign_data(std::vector<Range> ranges);
+  Task<bool> is_as_mapped();
+  Task<> note_begun(std::vector<Range> ranges);
   Task<> note_filled(std::vector<Range> ranges);
   Task<> wait_for_room();
   Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);
+  Task<std::optional<Bytes>> read_before_write(Range range);
   Task<> write_unchecked(EditBatch batch, std::vector<Range> ranges);
 
   Primary& disk_;
   ClusterClient& cluster_;
+  Ledger& ledger_;
   OriginNote& note_;
   Sentry& sentry_;
   PendingMap map_;
@@ -109,6 +128,7 @@ class OriginDisk : public Primary {
   Semaphore overwriting_marks_{1};
   uint64_t disk_id_ = 0;
   bool has_map_ = false;
+  bool looks_first_ = false;
   bool is_stopped_ = false;
   RangeSet reserved_;  // Pending ranges that are being written.
   Signal changed_;

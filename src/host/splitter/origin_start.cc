@@ -8,17 +8,22 @@
 namespace varve::splitter {
 namespace {
 
+// A disk that has been used shows that within so much, as a rule.
+constexpr uint64_t kFirstLook = 64 * kMiB;
+
+constexpr Duration kQuietStart = 500ms;
+
 // The disk has data, or the point lacks the volume. Only then may a `--from` be one that was left behind.
 struct NothingToFill : Error {
   using Error::Error;
 };
 
 // No option overrides this, since a service that is started again would carry it.
-Task<> require_empty(Replica& replica, const VolumeView& view) {
-  if (!replica.primary.can_shrink())
+Task<> require_empty(Replica& replica, const VolumeView& view, uint64_t most_bytes = UINT64_MAX) {
+  if (!replica.primary.can_shrink() && most_bytes == UINT64_MAX)
     spdlog::info("{}: reading all {} of its device, to see that it is empty", replica.name.text(),
                  format_size(replica.primary.size()));
-  const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw());
+  const std::optional<uint64_t> offset = co_await find_data(replica.origin.raw(), most_bytes);
   if (!offset) co_return;
   const uint64_t lineage = replica.ledger.note().lineage;
   if (lineage != 0 && lineage == view.state.lineage && !replica.origin.has_lost_map()) {
@@ -52,9 +57,13 @@ Task<ChangedRanges> list_changes(Replica& replica, const VolumeView& view, Posit
   co_return ChangedRanges{{rest}, rest.end()};
 }
 
-Task<Origin> pin(Replica& replica, const VolumeView& view, PinOriginRequest request, Duration patience) {
+Task<PinnedOrigin> pin(Replica& replica, const VolumeView& view, PinOriginRequest request,
+                       Duration patience) {
   request.user = replica.name.text();
-  request.asked = view.time;
+  // So that each new try does not leave another pin.
+  request.asked =
+      replica.pins_asked.try_emplace({view.group.id, view.state.last_write, request.point}, view.time)
+          .first->second;
   replica.host.establish();
   const auto turn = co_await replica.host.checking_content.acquire();
   co_return co_await replica.host.cluster.call_any(request, 4 * patience, Lane::kBulk);
@@ -65,84 +74,70 @@ Task<bool> is_half_filled(OriginDisk& disk) {
   co_return !(co_await find_marks(disk.raw())).empty();
 }
 
-Task<> give_size(Replica& replica, uint64_t size, bool may_resize) {
-  const Primary& disk = replica.primary;
-  if (disk.size() == size || (disk.size() > size && !disk.can_shrink())) co_return;
+// Whether it must be given the point's size.
+bool needs_resize(const Primary& disk, uint64_t size, bool may_resize) {
+  if (disk.size() == size || (disk.size() > size && !disk.can_shrink())) return false;
   if (!may_resize || !disk.can_shrink())
     throw Error(ErrorCode::kUsage, "it has {} bytes, and the volume had {}", disk.size(), size);
-  co_await replica.origin.edit_raw(std::vector(1, Edit{make_resize(size)}));
-  replica.ledger.resize(replica.ledger.note().size = size);
-}
-
-// Returns the pinned point, once the disk has its size.
-Task<Origin> prepare_fill(Replica& replica, const VolumeView& view, PinOriginRequest request, bool is_older,
-                          std::optional<Position> expected, Duration patience) {
-  request.is_for_fill = true;
-  request.may_be_in_gap = is_older;
-  UnpinOriginRequest unpin;
-  try {
-    unpin.origin = co_await pin(replica, view, request, patience);
-  } catch (const Error& error) {
-    if (!is_final(error)) throw;
-    throw Error(ErrorCode::kUsage, "it cannot be filled from {}@{}: {}", request.group, request.point,
-                error.what());
-  }
-  if (unpin.origin.volume == VolumeId{}) {
-    throw NothingToFill(ErrorCode::kUsage, "it cannot be filled from {0}@{1}: {0} had no volume {2} then",
-                        request.group, request.point, request.volume);
-  }
-  std::exception_ptr refusal;
-  try {
-    if (expected && unpin.origin.position != *expected) {
-      throw Error(ErrorCode::kUsage,
-                  "{0}@{1} has changed since the other volumes were filled from it\nNothing was changed. "
-                  "Fill this one "
-                  "from their moment, {0}@position:{2}",
-                  request.group, request.point, expected->value);
-    }
-    co_await give_size(replica, unpin.origin.size, !is_older);
-    co_return unpin.origin;
-  } catch (const Error&) {
-    refusal = std::current_exception();
-  }
-  co_await deliver(replica.host.cluster.call_any(unpin, patience), Promise<Done>());
-  std::rethrow_exception(refusal);
-}
-
-std::string name_in_book(const Replica& replica, const PinOriginRequest& request) {
-  return fmt::format("{}={}@{}", replica.name.group, request.group, request.point);
-}
-
-// That is the volume's last write, whenever it is asked for.
-bool is_own_latest(const Replica& replica, const PinOriginRequest& request) {
-  return request.group == replica.name.group && request.volume == replica.name.volume &&
-         std::holds_alternative<Latest>(parse_point(request.point));
+  return true;
 }
 
 // Whether each volume that asked would get another moment.
-bool moves_on(const Replica& replica, const PinOriginRequest& request) {
-  const Point point = parse_point(request.point);
-  return std::holds_alternative<Duration>(point) ||
-         (std::holds_alternative<Latest>(point) && !is_own_latest(replica, request));
+bool moves_on(const std::string& text) {
+  const Point point = parse_point(text);
+  return std::holds_alternative<Duration>(point) || std::holds_alternative<Latest>(point);
 }
 
-// How many volumes of its group this splitter fills from that point.
-uint64_t count_filled_from(const Replica& replica, const std::string& point) {
-  const std::string& group = replica.name.group;
-  uint64_t count = 0;
-  for (const auto& [name, claim] : replica.host.claims) {
-    if (claim.substr(claim.find('@') + 1) != point) continue;
-    if (name == group) return replica.host.volumes_in.at(group);
-    if (name.starts_with(group + "/")) ++count;
+// A bookmark is asked for by name, since that may be what gives the host its right to the point.
+std::string point_to_ask_for(const OriginPart& part) {
+  if (!part.position || !moves_on(part.claim.point)) return part.claim.point;
+  return fmt::format("position:{}", part.position->value);
+}
+
+Task<PinnedOrigin> pin_for_fill(Replica& replica, const VolumeView& view, const OriginPart& part,
+                                bool is_older, Duration patience) {
+  const VolumeName& source = part.claim.source;
+  PinOriginRequest request{.group = source.group,
+                           .volume = source.volume,
+                           .point = point_to_ask_for(part),
+                           .is_for_fill = true,
+                           .may_be_in_gap = is_older};
+  if (moves_on(request.point)) request.shared_by = part.request->sources();
+  PinnedOrigin pinned;
+  try {
+    pinned = co_await pin(replica, view, request, patience);
+  } catch (const Error& error) {
+    if (!is_final(error)) throw;
+    throw Error(ErrorCode::kUsage, "it cannot be filled from {}@{}: {}", source.group, request.point,
+                error.what());
   }
-  return count;
+  if (pinned.origin.volume == VolumeId{}) {
+    throw NothingToFill(ErrorCode::kUsage, "it cannot be filled from {0}@{1}: {0} had no volume {2} then",
+                        source.group, request.point, source.volume);
+  }
+  co_return pinned;
 }
 
-Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest request, bool was_named,
-                 Duration patience) {
+// The point is pinned first, since a device may take hours to read.
+Task<> prepare_disk(Replica& replica, const VolumeView& view, const OriginPart& part, const Origin& origin,
+                    bool is_older) {
+  if (part.position && origin.position != *part.position) {
+    throw Error(ErrorCode::kUsage,
+                "{} has changed since the other volumes were filled from it\nNothing was changed. Fill this "
+                "one from their moment, {}@position:{}",
+                part.claim.from(), origin.group, part.position->value);
+  }
+  const bool is_resized = needs_resize(replica.primary, origin.size, !is_older);
+  if (!is_older) co_await require_empty(replica, view);
+  if (!is_resized) co_return;
+  co_await replica.origin.edit_raw(std::vector(1, Edit{make_resize(origin.size)}));
+  replica.ledger.resize(replica.ledger.note().size = origin.size);
+}
+
+Task<> fill_from(Replica& replica, const VolumeView& view, OriginPart& part, Duration patience) {
   const auto older = replica.host.older_fills.find(replica.name.text());
   const bool is_older = older != replica.host.older_fills.end();
-  if (!is_older) co_await require_empty(replica, view);
+  if (!is_older) co_await require_empty(replica, view, part.is_added_later ? UINT64_MAX : kFirstLook);
   // Its ranges are out of date once the volume has been written under this release.
   if (is_older && (older->second.group != view.group.id ||
                    replica.host.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
@@ -152,41 +147,30 @@ Task<> fill_from(Replica& replica, const VolumeView& view, PinOriginRequest requ
         "changed. Never give that for a disk that a splitter has served since",
         format_time(view.time));
   }
-  Origin origin;
-  // Volumes that were named together get one moment. But `latest` never drops what one has saved since.
-  const auto prepare = [&](FillEntry first) -> Task<Position> {
-    const bool is_own = is_own_latest(replica, request);
-    const bool must_match = was_named && !(is_own && view.state.written_at > first.asked);
-    if (first.position && (moves_on(replica, request) || (is_own && must_match)))
-      request.point = fmt::format("position:{}", first.position->value);
-    if (moves_on(replica, request) || is_own_latest(replica, request))
-      request.shared_by = count_filled_from(replica, request.point);
-    origin = co_await prepare_fill(replica, view, request, is_older,
-                                   must_match ? first.position : std::nullopt, patience);
-    co_return origin.position;
-  };
-  co_await replica.host.fill_book.act(name_in_book(replica, request), view.time, prepare);
+  const PinnedOrigin pinned = co_await pin_for_fill(replica, view, part, is_older, patience);
+  const Origin& origin = pinned.origin;
+  part.note_resolved(origin.position, view.time);
+  std::exception_ptr refusal;
+  try {
+    co_await prepare_disk(replica, view, part, origin, is_older);
+  } catch (const Error&) {
+    refusal = std::current_exception();
+  }
+  if (refusal) {
+    const UnpinOriginRequest unpin{origin, Unpinning::kUnused};
+    co_await deliver(replica.host.cluster.call_any(unpin, patience), Promise<Done>());
+    std::rethrow_exception(refusal);
+  }
   const Range whole{0, origin.size};
   std::vector<Range> pending = is_older ? older->second.written.gaps_in(whole) : std::vector{whole};
-  co_await replica.origin.begin(OriginStage::kFilling, std::move(origin), std::move(pending));
-  replica.ledger.note().origin.has_own_writes = is_older;
+  co_await replica.origin.begin(OriginStage::kFilling, origin, std::move(pending), is_older);
+  replica.origin_change = part.change(
+      view, origin.position, is_own_history(origin, view) ? origin.time : Timestamp{}, pinned.volumes);
 }
 
-}  // namespace
-
-// All but holes is read. A device tells none, so that takes as long as it is large.
-Task<std::optional<uint64_t>> find_data(Primary& disk) {
-  for (Range rest{0, disk.size()}; !rest.empty();) {
-    const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
-    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
-    if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
-    rest = Range::between(rest.offset + length, rest.end());
-  }
-  co_return std::nullopt;
-}
-
-Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& content, const VolumeView& view,
-                                             VolumeAtPoint point, Duration patience) {
+// Says why if the disk does not hold it.
+Task<std::optional<std::string>> check_from(Replica& replica, ContentCheck& content, const VolumeView& view,
+                                            VolumeAtPoint point, Duration patience) {
   OriginDisk& disk = replica.origin;
   // The start of a half-filled disk is likely to be right.
   const bool may_be_unfilled = co_await is_half_filled(disk);
@@ -204,28 +188,79 @@ Task<std::optional<std::string>> begin_check(Replica& replica, ContentCheck& con
                            .volume = replica.name.volume,
                            .point = fmt::format("position:{}", point.position.value),
                            .may_be_in_gap = true};
-  Origin origin = co_await pin(replica, view, std::move(request), patience);
-  co_await disk.begin(OriginStage::kChecking, std::move(origin), std::vector(1, Range{0, point.size}));
+  const PinnedOrigin pinned = co_await pin(replica, view, std::move(request), patience);
+  co_await disk.begin(OriginStage::kChecking, pinned.origin, std::vector(1, Range{0, point.size}));
   co_return std::nullopt;
 }
 
-Task<bool> begin_fill(Replica& replica, const VolumeView& view, std::string claim, Duration patience) {
-  PinOriginRequest request{replica.name.group, replica.name.volume, claim};
-  if (const size_t at = claim.find('@'); at != std::string::npos) {
-    const VolumeName source = VolumeName::parse(claim.substr(0, at));
-    request = {source.group, source.volume, claim.substr(at + 1)};
+}  // namespace
+
+// All but holes is read. A device tells none, so that takes as long as it is large.
+Task<std::optional<uint64_t>> find_data(Primary& disk, uint64_t most_bytes) {
+  for (Range rest{0, std::min(disk.size(), most_bytes)}; !rest.empty();) {
+    const nbd::Extent extent = (co_await disk.extents(rest, 1)).at(0);
+    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
+    if (!extent.is_hole && !is_all_zero(co_await disk.scan(rest.offset, length))) co_return rest.offset;
+    rest = Range::between(rest.offset + length, rest.end());
   }
-  const bool was_named = co_await replica.host.fill_book.enrol(name_in_book(replica, request), view.group.id,
-                                                               replica.name.volume);
+  co_return std::nullopt;
+}
+
+Task<bool> begin_check(Replica& replica, ContentCheck& content, const VolumeView& view, Claim claim,
+                       Duration patience) {
+  OriginPart part = co_await OriginPart::take(replica, view, claim, patience);
+  std::optional<std::string> difference;
   try {
-    co_await fill_from(replica, view, std::move(request), was_named, patience);
+    const std::optional<VolumeAtPoint> found =
+        co_await content.find(view, point_to_ask_for(part), patience, part.request->sources());
+    if (!found) co_return false;
+    part.note_resolved(found->position, view.time);
+    difference = co_await check_from(replica, content, view, *found, patience);
+    if (!difference) {
+      replica.origin_change = part.change(view, found->position, found->changed_at, found->volumes);
+      co_return true;
+    }
+  } catch (const Error& error) {
+    if (!is_final(error)) throw;
+    difference = error.what();
+  }
+  throw Error(ErrorCode::kUsage,
+              "this disk is not shown to hold {}: {}\nNothing was changed. Restore that point onto it "
+              "again, or leave `--from` out if it is the volume's present disk. To go on from it as it is, "
+              "put `--supersede {}` in its place: earlier points stay",
+              claim.from(), *difference, format_time(view.time));
+}
+
+Task<bool> begin_fill(Replica& replica, const VolumeView& view, Claim claim, Duration patience) {
+  // The log knows nothing of a new volume yet, so only this keeps its group from being called filled.
+  const auto notice = runtime().at(now() + kQuietStart, [&] {
+    if (view.id == VolumeId{}) replica.host.on_delay(replica.name.text(), "its fill has yet to begin");
+  });
+  OriginPart part = co_await OriginPart::take(replica, view, std::move(claim), patience);
+  try {
+    co_await fill_from(replica, view, part, patience);
   } catch (const NothingToFill&) {
-    if (was_named || view.id != VolumeId{} || replica.primary.size() == 0) throw;
+    if (!part.is_added_later || replica.primary.size() == 0) throw;
     spdlog::warn("{} was added after its `--from` was used, and is protected as it is, with no fill",
                  replica.name.text());
     co_return false;
   }
   co_return true;
+}
+
+Task<bool> can_resume_unserved(Replica& replica, const VolumeView& view) {
+  const Note& note = replica.ledger.note();
+  OriginDisk& disk = replica.origin;
+  const std::optional<Claim> claim = claim_for(replica.host.claims, replica.name);
+  if (!claim || claim->sum != note.claim || note.group != view.group.id) co_return false;
+  const bool is_attached = view.state.lineage == note.lineage;
+  if (!replica.host.fills) co_return is_attached&& disk.is_checking();
+  if (!disk.is_filling() || disk.has_lost_map()) co_return false;
+  // Marks follow the attachment, so they show one that the log has lost.
+  const std::vector<Range> marks = co_await find_marks(disk.raw());
+  if (!is_attached && marks.empty()) co_return false;
+  if (note.origin.has_own_writes) co_return true;
+  co_return co_await disk.holds_only_origin();
 }
 
 Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served) {
@@ -245,15 +280,16 @@ Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_pres
   }
   throw Error(
       ErrorCode::kUsage,
-      "this disk is half filled, and the map of what it lacks is lost or out of date\nNothing was "
-      "changed. Keep it: no point has what was written to it in a gap, a bypass or a first copy. Fill an "
-      "empty disk {}",
+      "this disk was left half filled, and has been changed since, or the map of what it lacks is lost\n"
+      "Nothing was changed. Keep it: no point has what was written to it in a gap, a bypass or a first copy. "
+      "If all of it has been given other data since, use an empty state directory. Otherwise fill an empty "
+      "disk {}",
       view.id != VolumeId{} && view.state.phase == VolumePhase::kProtected
           ? fmt::format("with `--from {}@position:{} --fill`", replica.name.text(), view.position.value)
           : "from a point that `varve group show` lists");
 }
 
-Task<> narrow_copy(Replica& replica, const VolumeView& view, bool was_compared, Duration patience) {
+Task<> narrow_copy(Replica& replica, const VolumeView& view, Duration patience) {
   OriginDisk& disk = replica.origin;
   const OriginNote note = replica.ledger.note().origin;
   const Range whole{0, disk.size()};
@@ -261,11 +297,9 @@ Task<> narrow_copy(Replica& replica, const VolumeView& view, bool was_compared, 
   replica.sentry.pages().forget();
   if (disk.is_filling()) {
     co_await disk.write_marks();
-    co_await disk.fetch(sampled_pages(disk.size()));
+    co_await disk.fetch_what_is_sound(sampled_pages(disk.size()));
   }
-  const bool holds_it =
-      disk.is_filling() || disk.is_checking() || (was_compared && disk.stage() == OriginStage::kEnded);
-  if (!holds_it || note.has_own_writes || !is_own_history(note.point, view)) co_return;
+  if (note.has_own_writes || !is_own_history(note.point, view)) co_return;
   const uint64_t generation = replica.ledger.generation();
   DirtyMap changed = replica.ledger.dirty();
   changed.clear(whole);

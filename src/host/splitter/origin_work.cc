@@ -4,6 +4,8 @@
 
 #include "base/util/units.h"
 #include "host/splitter/digest_check.h"
+#include "host/splitter/verify.h"
+#include "protocol/ship_messages.h"
 #include "stored/format/recipe.h"
 
 namespace varve::splitter {
@@ -29,7 +31,21 @@ constexpr uint64_t kZerosAtOnce = 64 * kMiB;
 // Damage in the store is narrowed down to so much.
 constexpr uint64_t kDamageGrain = kMiB;
 
-Error differs_at(uint64_t offset) { return {ErrorCode::kDamaged, "it differs at offset {}", offset}; }
+// A splitter that runs is heard within about a second.
+constexpr Duration kWaitForOtherSplitters = 1500ms;
+
+// For an object that a working store lacks, before history counts as unable to supply it.
+constexpr Duration kPatienceWithDamage = 2min;
+
+// Nothing else fails a check.
+struct Difference : Error {
+  explicit Difference(uint64_t offset) : Error(ErrorCode::kFailed, "it differs at offset {}", offset) {}
+};
+
+bool is_missing_from_history(const Error& error) {
+  return error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotRetained ||
+         error.code() == ErrorCode::kInGap;
+}
 
 }  // namespace
 
@@ -38,7 +54,13 @@ Task<> OriginWork::start() {
   const bool is_short = note_.point.group_id == replica_.ledger.note().group &&
                         replica_.path.logging_period() && replica_.ledger.dirty().dirty_bytes() <= kShortCopy;
   working_.spawn(run());
-  if (is_short) co_await race(protection_.wait_until_mirrored(), sleep_for(kWaitForShortCopy));
+  if (!is_short) co_return;
+  co_await race(protection_.wait_until_mirrored(), sleep_for(kWaitForShortCopy));
+  const auto until_others_are_heard = [this]() -> Task<> {
+    while ((co_await describe_volume(replica_)).awaits_other_splitters) co_await sleep_for(50ms);
+  };
+  if (replica_.began_origin_change)
+    co_await race(deliver(until_others_are_heard(), Promise<>()), sleep_for(kWaitForOtherSplitters));
 }
 
 Task<> OriginWork::stop() {
@@ -54,6 +76,8 @@ Task<> OriginWork::run() {
                    disk_.is_filling() ? "fill" : "check");
     }
   });
+  // If this fails, the end of the work sees to it.
+  reporting.spawn(deliver(unpin(Unpinning::kReplaces), Promise<>()));
   for (Duration next_look = 1s; !replica_.path.failure();) {
     Duration pause = 2s;
     try {
@@ -63,14 +87,18 @@ Task<> OriginWork::run() {
       if (disk_.stage() == OriginStage::kEnded && error.code() == ErrorCode::kInGap) {
         replica_.note_trouble(Trouble::kFill, error.what());  // Its pin is kept for an operator.
       } else if (disk_.stage() == OriginStage::kEnded && error.code() == ErrorCode::kExists) {
-        replica_.note_trouble(Trouble::kFill, "");  // A gap may yet open over its point.
+        replica_.note_trouble(Trouble::kFill, "");  // Its point is still needed.
         pause = next_look = std::min(2 * next_look, kPatience);
       } else {
         spdlog::warn("{}: {}; trying again", replica_.name.text(), error.what());
       }
-      if (is_final(error)) pause = kPatience;
-      if (disk_.is_filling() && error.code() != ErrorCode::kUnavailable)
-        replica_.note_trouble(Trouble::kFill, fmt::format("its fill cannot end: {}", error.what()));
+      if (is_final(error))
+        pause = disk_.is_checking() ? next_look = std::min(2 * next_look, kPatience) : kPatience;
+      if ((disk_.is_filling() || disk_.is_checking()) && error.code() != ErrorCode::kUnavailable) {
+        replica_.note_trouble(
+            Trouble::kFill,
+            fmt::format("its {} cannot end: {}", disk_.is_filling() ? "fill" : "check", error.what()));
+      }
     }
     co_await sleep_for(pause);
   }
@@ -86,13 +114,29 @@ Task<> OriginWork::finish() {
     while (replica_.ledger.dirty().all()) co_await sleep_for(100ms);  // Until the log has saved that gap.
     disk_.end();
   }
+  if (disk_.stage() == OriginStage::kAbandoned) {
+    protection_.open_gap();
+    replica_.ledger.dirtied().notify();
+    co_await replica_.ledger.save();
+    co_await protection_.wait_until_mirrored();
+    while ((co_await describe_volume(replica_)).state.unchecked_since) co_await sleep_for(100ms);
+    disk_.end();
+  }
   if (note_.map == 0) co_return;
   co_await replica_.ledger.save();
   co_await replica_.path.settle();
   co_await disk_.map().discard();
-  const UnpinOriginRequest unpin{note_.point};
-  if (!unpin.origin.bookmark.empty()) co_await replica_.host.cluster.call_any(unpin, kPatience);
+  if (!note_.point.bookmark.empty() && !replica_.path.passes_through()) {
+    const VolumeView view = co_await describe_volume(replica_);
+    if (view.awaits_disks) throw Error(ErrorCode::kExists, "other volumes have yet to begin from its point");
+  }
+  co_await unpin(Unpinning::kEnded);
   note_ = {};
+}
+
+Task<> OriginWork::unpin(Unpinning why) {
+  const UnpinOriginRequest request{note_.point, why};
+  if (!request.origin.bookmark.empty()) co_await replica_.host.cluster.call_any(request, kPatience);
 }
 
 Task<> OriginWork::for_each_span(std::function<Task<>(Range)> work) {
@@ -105,7 +149,7 @@ Task<> OriginWork::for_each_span(std::function<Task<>(Range)> work) {
 Task<> OriginWork::until_none_pending(Range span, Pass pass) {
   while (disk_.is_filling() || disk_.is_checking()) {
     const auto turn = co_await replica_.host.reading_origins.acquire();
-    std::vector<Range> ranges = disk_.missing_in({span});
+    std::vector<Range> ranges = disk_.missing_in(put_off_.gaps_in(span));
     if (ranges.empty()) break;
     if (const std::vector<Range> kept = disk_.replaced().ranges_in(span); !kept.empty()) {
       RangeSet both;
@@ -187,28 +231,59 @@ Task<> OriginWork::fill_ranges(std::vector<Range> ranges) {
   co_await settle(0);
 }
 
-// What can never be compared, on either side, is not shown to be equal.
 Task<> OriginWork::check() {
-  const auto until_refuted = [this]() -> Task<> {
-    while (disk_.is_checking()) co_await sleep_for(100ms);
-  };
-  const auto compare = [this]() -> Task<> {
-    co_await for_each_span([this](Range span) {
-      return until_none_pending(span, std::bind_front(&OriginWork::check_ranges, this));
-    });
-    co_await check_sums();
-  };
   try {
-    co_await race(compare(), until_refuted());
-  } catch (const Error& error) {
-    if (!is_final(error) || error.code() == ErrorCode::kNotFound) throw;
+    co_await compare_all();
+    if (damage_ && is_missing_from_history(*damage_)) co_await outwait_damage();
+  } catch (const Difference& difference) {
     spdlog::error("{} is not shown to hold {}@position:{}, so all since its start is a gap: {}",
-                  replica_.name.text(), note_.point.group, note_.point.position.value, error.what());
-    disk_.end(OriginStage::kRefuted);
+                  replica_.name.text(), note_.point.group, note_.point.position.value, difference.what());
+    co_return disk_.end(OriginStage::kRefuted);
   }
-  if (!disk_.is_checking()) co_return;
+  if (damage_ && !is_missing_from_history(*damage_)) throw Error(*damage_);
+  if (damage_ || note_.has_blind_spot) {
+    spdlog::error("part of {} cannot be checked, so the moments since its start stay unproven: {}",
+                  replica_.name.text(),
+                  damage_ ? damage_->what() : "a write replaced what could not be read");
+    co_return disk_.abandon_check();
+  }
   disk_.end();
   spdlog::info("{} is checked", replica_.name.text());
+}
+
+// Sets `damage_` if something is left.
+Task<> OriginWork::compare_all() {
+  damage_.reset();
+  put_off_ = {};
+  const auto attempt = [this](Task<> part) -> Task<> {
+    try {
+      co_await std::move(part);
+    } catch (const Error& error) {
+      if (!is_missing_from_history(error)) throw;
+      put_off({}, error);
+    }
+  };
+  co_await for_each_span([&](Range span) {
+    return attempt(until_none_pending(span, std::bind_front(&OriginWork::check_ranges, this)));
+  });
+  co_await attempt(check_sums());
+}
+
+// A bad sector outranks damage, since it could not be copied.
+void OriginWork::put_off(Range range, Error reason) {
+  put_off_.add(range);
+  if (!damage_ || is_missing_from_history(*damage_)) damage_ = std::move(reason);
+}
+
+// Throws while the damage may yet pass. A store that runs without its disk lacks everything, but nothing is
+// shipped to one. So the last try follows a commit.
+Task<> OriginWork::outwait_damage() {
+  damaged_since_ = std::min(damaged_since_, now());
+  if (now() - damaged_since_ < kPatienceWithDamage) throw Error(damage_.value());
+  co_await protection_.resend(std::vector(1, Range{0, std::min<uint64_t>(disk_.size(), kDigestBlock)}));
+  const AwaitCommitRequest request{replica_.name.group, protection_.volume()};
+  co_await replica_.host.cluster.call_any(request, 2 * kPatience, Lane::kBulk);
+  co_await compare_all();
 }
 
 // A range leaves the map before it is overwritten. So one that is still there after it was read is as it
@@ -217,9 +292,11 @@ Task<> OriginWork::check_ranges(std::vector<Range> ranges) {
   const auto use = [&](const Digests& reply) -> Task<> {
     RangeSet equal;
     for (const Digest& digest : reply.digests) {
-      if (digest.kind == Digest::Kind::kDamaged)
-        throw Error(ErrorCode::kDamaged, "history is damaged at offset {}", digest.range.offset);
-      equal.add(digest.range);
+      if (digest.kind == Digest::Kind::kDamaged) {
+        put_off(digest.range, {ErrorCode::kDamaged, "history is damaged at offset {}", digest.range.offset});
+      } else {
+        equal.add(digest.range);
+      }
     }
     std::optional<uint64_t> wrong;
     ReplacedBytes& replaced = disk_.replaced();
@@ -230,13 +307,16 @@ Task<> OriginWork::check_ranges(std::vector<Range> ranges) {
     };
     const Range unread =
         co_await check_digests(disk_, reply, differs, std::bind_front(&ReplacedBytes::put_back, &replaced));
-    if (wrong) throw differs_at(*wrong);
+    if (wrong) throw Difference(*wrong);
     if (!disk_.map()->ranges.parts_in(unread).empty())
-      throw Error(ErrorCode::kDamaged, "it cannot be read at offset {}", unread.offset);
+      put_off(unread, {ErrorCode::kFailed, "its disk cannot be read at offset {}", unread.offset});
+    equal.remove(unread);
     replaced.forget(unread);
     // A hole passes for zeros unread, whatever it has replaced.
-    for (const Digest& digest : reply.digests)
-      digest.kind == Digest::Kind::kZeros ? replaced.forget(digest.range) : replaced.note_equal(digest.range);
+    for (const Digest& digest : reply.digests) {
+      const bool was_compared = digest.kind != Digest::Kind::kZeros && digest.kind != Digest::Kind::kDamaged;
+      was_compared ? replaced.note_equal(digest.range) : replaced.forget(digest.range);
+    }
     PendingChange change{.removed = equal.parts_in({0, kMaxVolumeSize})};
     co_await disk_.map().commit(std::move(change));
   };
@@ -298,7 +378,7 @@ Task<> OriginWork::compare_with_bytes(std::span<const OverwrittenSum> sums) {
     Bytes content = co_await disk_.read_origin(ranges);
     for (const auto [offset, length] : ranges) {
       if (OverwrittenSum::of(offset, content.slice(0, length)).checksum != sums.front().checksum)
-        throw differs_at(offset);
+        throw Difference(offset);
       content = content.slice(length);
       sums = sums.subspan(1);
     }

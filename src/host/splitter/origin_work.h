@@ -24,6 +24,7 @@ class OriginWork {
 
   Task<> run();
   Task<> finish();
+  Task<> unpin(Unpinning why);
   Task<> for_each_span(std::function<Task<>(Range)> work);
   Task<> until_none_pending(Range span, Pass pass);
   DigestVolumeRequest request_for(std::vector<Range> ranges) const;
@@ -31,6 +32,9 @@ class OriginWork {
   Task<> fill_span(Range span);
   Task<> fill_ranges(std::vector<Range> ranges);
   Task<> check();
+  Task<> compare_all();
+  void put_off(Range range, Error reason);
+  Task<> outwait_damage();
   Task<> check_ranges(std::vector<Range> ranges);
   Task<> check_sums();
   Task<> drop_shown_by_digests(std::vector<OverwrittenSum>& sums);
@@ -41,6 +45,8 @@ class OriginWork {
   OriginDisk& disk_;
   OriginNote& note_;
   std::optional<Error> damage_;
+  Instant damaged_since_ = Instant::max();
+  RangeSet put_off_;  // What this round of the check could not compare.
   Semaphore checking_sums_{1};
   Scope working_;
 };

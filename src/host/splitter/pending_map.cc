@@ -5,6 +5,7 @@
 
 #include "base/util/codec.h"
 #include "base/util/sealed.h"
+#include "host/splitter/fill_marks.h"
 #include "protocol/digest_messages.h"
 #include "stored/format/recipe.h"
 
@@ -55,9 +56,13 @@ void Pending::apply(const PendingChange& change) {
     ranges.add(range);
     bytes += range.length;
   }
+  for (const Range& range : change.begun) {
+    for (const Range& part : ranges.parts_in(range)) begun.add(part);
+  }
   for (const Range& range : change.removed) {
     for (const Range& part : ranges.parts_in(range)) bytes -= part.length;
     ranges.remove(range);
+    begun.remove(range);
   }
   sums.erase(sums.begin(),
              sums.begin() + static_cast<ptrdiff_t>(std::min(change.compared_sums, sums.size())));
@@ -67,9 +72,17 @@ void Pending::apply(const PendingChange& change) {
 std::optional<Pending> read_pending(const Bytes& file, uint64_t map) {
   Pending pending;
   Bytes rest = file;
+  bool lists_begun = true;
   while (const std::optional<PendingChange> change = take_entry(rest)) {
     if (change->map != map || change->file_size != file.size()) return std::nullopt;
     pending.apply(*change);
+    lists_begun = change->lists_begun;
+  }
+  if (!lists_begun) {
+    pending.begun = pending.ranges;
+    for (const Range& place : mark_places(kMaxVolumeSize)) {
+      if (pending.ranges.contains(place)) pending.begun.remove(place);
+    }
   }
   if (rest.size() == file.size()) return std::nullopt;
   // An entry is begun only once the one before it is durable, so none follows a torn one.
@@ -82,10 +95,11 @@ PendingMap::PendingMap(Disk& disk, std::string name) : disk_(disk), name_(std::m
   writer_.spawn(keep_writing());
 }
 
-Task<> PendingMap::create(uint64_t map, std::vector<Range> ranges) {
+Task<> PendingMap::create(uint64_t map, std::vector<Range> ranges, bool are_begun) {
   map_ = map;
   pending_ = {};
   pending_.apply({.added = std::move(ranges)});
+  if (are_begun) pending_.begun = pending_.ranges;
   co_await rewrite(0);
 }
 
@@ -109,9 +123,21 @@ Task<> PendingMap::discard() {
 Task<> PendingMap::commit(PendingChange change) {
   std::ranges::copy(change.removed, std::back_inserter(next_.removed));
   std::ranges::copy(change.sums, std::back_inserter(next_.sums));
+  std::ranges::copy(change.begun, std::back_inserter(next_.begun));
   next_.compared_sums += change.compared_sums;
   wanted_.notify();
   return waiting_.emplace_back().get();
+}
+
+Task<bool> PendingMap::commit_or_keep(PendingChange change) {
+  try {
+    co_await commit(change);
+    co_return true;
+  } catch (const Error&) {
+    pending_.apply(change);
+    is_file_behind_ = true;
+  }
+  co_return false;
 }
 
 Task<> PendingMap::keep_writing() {
@@ -133,9 +159,11 @@ Task<> PendingMap::keep_writing() {
 
 Task<> PendingMap::append(PendingChange& change) {
   change.map = map_;
+  change.lists_begun = true;
   change.file_size = UINT64_MAX;
   const size_t longest = make_entry(change).size();
-  if (!file_ || end_ + longest > file_->size()) co_await rewrite(longest);
+  if (std::exchange(is_file_behind_, false) || !file_ || end_ + longest > file_->size())
+    co_await rewrite(longest);
   change.file_size = file_->size();
   Chain entry{Bytes(make_entry(change))};
   const uint64_t offset = std::exchange(end_, end_ + size_of(entry));
@@ -147,7 +175,9 @@ Task<> PendingMap::rewrite(uint64_t room) {
   file_.reset();
   PendingChange all{.map = map_,
                     .added = pending_.ranges.parts_in({0, UINT64_MAX}),
-                    .sums = {pending_.sums.begin(), pending_.sums.end()}};
+                    .sums = {pending_.sums.begin(), pending_.sums.end()},
+                    .begun = pending_.begun.parts_in({0, UINT64_MAX}),
+                    .lists_begun = true};
   all.file_size = (4 * make_entry(all).size()) + room + kLeastRoom;
   std::string content = make_entry(all);
   end_ = content.size();

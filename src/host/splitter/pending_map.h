@@ -37,6 +37,7 @@ struct Pending {
   RangeSet ranges;
   uint64_t bytes = 0;
   std::deque<OverwrittenSum> sums;
+  RangeSet begun;  // Part of `ranges`. In the rest, a fill's disk holds only zeros and its marks.
 
   void apply(const PendingChange& change);
 };
@@ -49,12 +50,15 @@ class PendingMap {
   PendingMap(Disk& disk, std::string name);
 
   // No change may be under way during these three.
-  Task<> create(uint64_t map, std::vector<Range> ranges);
+  Task<> create(uint64_t map, std::vector<Range> ranges, bool are_begun = false);
   Task<bool> load(uint64_t map);  // False if it is lost.
   Task<> discard();
 
   // Returns once it is durable. If it throws, only a restart may still find it made.
   Task<> commit(PendingChange change);
+
+  // The same, but if it fails, memory has it all the same, and the file does from the next commit on.
+  Task<bool> commit_or_keep(PendingChange change);
 
   const Pending* operator->() const { return &pending_; }
 
@@ -69,6 +73,7 @@ class PendingMap {
   Pending pending_;
   std::unique_ptr<File> file_;  // Null unless it ends at `end_` with a whole entry.
   uint64_t end_ = 0;
+  bool is_file_behind_ = false;
   PendingChange next_;  // Changes that wait together share an entry.
   std::vector<Promise<>> waiting_;
   Signal wanted_;

@@ -21,7 +21,10 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   proof.traces_ = std::move(traces);
   proof.is_same_primary_ = note.primary == primary.identity();
   // Of one that has only grown, the added room is all that must be copied.
-  const bool has_grown = !note.stopped && !note.resizing_to && note.size < primary.size();
+  // A device may have grown while it was served, and its marks vouch for one that is half filled.
+  const bool may_grow =
+      !note.stopped || (!primary.can_shrink() && note.origin.stage == OriginStage::kFilling);
+  const bool has_grown = may_grow && !note.resizing_to && note.size < primary.size();
   proof.is_same_size_ = note.size == primary.size() || note.resizing_to == primary.size() || has_grown;
   proof.is_same_boot_ = note.boot == primary.boot();
   if (note.is_ours(look.session) && look.checkpoint >= note.checkpoints) proof.look_ = std::move(look);

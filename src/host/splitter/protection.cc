@@ -102,14 +102,19 @@ Task<> Protection::live() {
 Task<bool> Protection::try_again_after(Error error) {
   try {
     if (awaits_word_) co_return awaits_word_ = error.code() == ErrorCode::kUnavailable;
-    const bool had_ended = !is_serving() && note_.has_ended && error.code() != ErrorCode::kDenied;
-    if (had_ended || co_await opener_.was_left_to_us(error, patience())) {
+    const bool had_ended = !is_serving() && note_.has_ended && error.code() != ErrorCode::kDenied &&
+                           error.code() != ErrorCode::kUsage;
+    bool passes = had_ended;
+    if (!had_ended) passes = co_await opener_.was_left_to_us(error, patience());
+    if (passes && !is_serving()) passes = co_await opener_.lineage().may_pass_through();
+    if (passes) {
       awaits_word_ = had_ended && error.code() == ErrorCode::kUnavailable;
       co_await end_protection();
       co_return false;
     }
-  } catch (const Error&) {
-    co_return true;
+  } catch (const Error& other) {
+    if (other.code() != ErrorCode::kUsage) co_return true;
+    error = other;
   }
   switch (error.code()) {
     case ErrorCode::kFenced:
@@ -174,7 +179,7 @@ Task<> Protection::join() {
   const std::vector<Range> in_doubt =
       co_await replica_.judge_primary(view, may_start_alone() ? patience() : 4 * kPatience);
   if (!is_serving()) co_await opener_.lineage().confirm();
-  if (note_.origin.is_new) co_await narrow_copy(replica_, view, opener_.lineage().holds_a_point(), kPatience);
+  if (note_.origin.is_new) co_await narrow_copy(replica_, view, kPatience);
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view, note_.epoch, [this](Epoch epoch) {
     note_.epoch = epoch;
     return replica_.ledger.save();
@@ -223,6 +228,8 @@ Task<> Protection::save_and_serve() {
   if (!is_serving() && replica_.is_reconciled()) note_.resizing_to.reset();
   if (!is_serving() && !note_.added_data.empty())
     replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
+  // The log has heard of the new disk. Told again, it would take that for a finding against it.
+  if (note_.origin.is_new) note_.outside_change.reset();
   note_.stopped = note_.origin.is_new = false;
   co_await replica_.ledger.save();
   if (is_serving()) co_return;

@@ -25,7 +25,8 @@ bool has_left_this_history(const Note& note) { return note.went_alone && note.sy
 bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
   const bool differs = has_to_copy() || replica_.path.is_alone() || unreported_bypass() ||
-                       view.state.size != size || note_.origin.is_new;
+                       view.state.size != size || note_.origin.is_new ||
+                       replica_.origin.stage() == OriginStage::kAbandoned;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
   // Its note shows a bypass too, in case that file is lost.
   const bool shows_bypass =
@@ -56,6 +57,7 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   const OriginDisk& origin = replica_.origin;
   details.is_unchecked = origin.is_checking();
   details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
+  details.abandons_check = origin.stage() == OriginStage::kAbandoned;
   details.unfilled_disk = origin.is_filling() ? origin.disk_id() : 0;
   if (const Origin& point = note_.origin.point; note_.origin.is_new && !note_.origin.has_own_writes &&
                                                 point.group == replica_.name.group &&
@@ -65,8 +67,8 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   details.differs = has_found_difference_;
   const bool was_compared = !is_serving() && (opener_.lineage().holds_a_point() || note_.origin.is_new) &&
                             !note_.comparison.has_cause;
-  details.forestalls_comparison =
-      (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared && !details.fails_check;
+  details.forestalls_comparison = (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared &&
+                                  !details.fails_check && !details.abandons_check;
   if (heard_before_bypass)
     details.bypassed_at =
         note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;

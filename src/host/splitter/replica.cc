@@ -2,23 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/names.h"
-
 namespace varve::splitter {
-
-VolumeName VolumeName::parse(std::string_view text) {
-  const size_t slash = text.find('/');
-  if (slash == std::string_view::npos) throw Error(ErrorCode::kUsage, "{:?} is not GROUP/VOLUME", text);
-  VolumeName name{std::string(text.substr(0, slash)), std::string(text.substr(slash + 1))};
-  check_name("group", name.group);
-  check_name("volume", name.volume);
-  return name;
-}
 
 Replica::Replica(Host& shared, VolumeName of, Primary& on)
     : host(shared),
       name(std::move(of)),
-      ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume), host.volumes),
+      ledger(host.state, note_name(name), host.volumes),
       sentry(on),
       origin(on, host, fmt::format("{}@{}.pending", name.group, name.volume), ledger, sentry),
       path(primary, ledger, sentry) {}

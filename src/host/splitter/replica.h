@@ -8,15 +8,6 @@
 
 namespace varve::splitter {
 
-struct VolumeName {
-  std::string group;
-  std::string volume;
-
-  // Throws kUsage unless `text` is GROUP/VOLUME.
-  static VolumeName parse(std::string_view text);
-  std::string text() const { return group + "/" + volume; }
-};
-
 // What needs an operator on the host, the most pressing first.
 enum class Trouble : uint8_t {
   kRollback,
@@ -99,6 +90,12 @@ class Replica {
   bool was_changed_while_away = false;  // As this start has found.
   Timestamp asked_at;                   // When the last attachment was asked for, by the host's clock.
   bool was_attached_in_rollback = false;
+  std::optional<OriginChange> origin_change;  // For the next attachment.
+  bool began_origin_change = false;           // This process has made that one.
+
+  // When each point was first asked for, by the group and the volume's last record then.
+  std::map<std::tuple<GroupId, WriteId, std::string>, Timestamp> pins_asked;
+
   uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.
 

@@ -128,6 +128,7 @@ void Replica::admit_outside_write(Timestamp after) {
                                    : proof_.change_while_away(false, nullptr);
   }
   ++outside_writes_;
+  origin.look_before_filling();
   sentry.pages().forget();
   distrust({"another program has written its primary"});
   path.note_outside_write();

@@ -76,16 +76,22 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
 
   // The verdict on the disk is void once another has written, be it the original of this clone.
   const bool takes_over = !returns || note_.lineage != view.state.lineage;
-  const AttachRequest request{.volume = name.volume,
-                              .size = replica_.primary.size(),
-                              .session = next_session_,
-                              .replaces = current,
-                              .lineage = note_.lineage,
-                              .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
-                              .last_seen = note_.clean.in_log,
-                              .state_id = replica_.host.bypasses.process_id()};
+  AttachRequest request{.volume = name.volume,
+                        .size = replica_.primary.size(),
+                        .session = next_session_,
+                        .replaces = current,
+                        .lineage = note_.lineage,
+                        .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
+                        .last_seen = note_.clean.in_log,
+                        .state_id = replica_.host.bypasses.process_id(),
+                        .origin_change = replica_.origin_change};
+  for (const std::string& other : view.named_with) {
+    if (std::ranges::count(replica_.host.named, VolumeName{name.group, other}) == 0)
+      request.no_longer_named.push_back(other);
+  }
   replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
+  if (std::exchange(replica_.origin_change, std::nullopt)) replica_.began_origin_change = true;
   if (goes_back) note_.acknowledged = std::max(recounted, std::min(counted, view.state.noted));
   // A log that has gone back with etcd may use positions again, and this session has the present numbering.
   note_.recount.position = std::min(note_.recount.position, view.state.session_began);
@@ -127,6 +133,10 @@ Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
   }
   note_.group = view.group.id;
   note_.has_ended = false;
+  if (Origin& origin = note_.origin.point; !origin.grant.empty() && origin.host.empty()) {  // From 0.4.0.
+    origin.host = view.state.host;
+    origin.user = replica_.name.text();
+  }
 }
 
 Task<bool> SessionOpener::was_left_to_us(Error error, Duration patience) {

@@ -29,7 +29,10 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
   host_.fills = options.fills;
   host_.checked_first = options.checked_first;
   host_.older_fills = options.older_fills;
+  host_.named = options.named;
+  host_.on_delay = options.on_delay;
   for (const auto& [name, primary] : options.volumes) {
+    if (options.named.empty()) host_.named.push_back(name);
     volumes_.emplace_back(host_, name, *primary);
     ++host_.volumes_in[name.group];
     if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {

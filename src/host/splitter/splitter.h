@@ -27,13 +27,17 @@ struct SplitterOptions {
   // Volumes that an older splitter served until this process ended it. They have every acknowledged write.
   std::set<std::string> inherited;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
-  std::map<std::string, std::string> claims;  // By GROUP or GROUP/VOLUME: the point that its disks hold.
-  // They are to be filled from it instead. A claim may then be GROUP/VOLUME@POINT, of another volume.
-  bool fills = false;
+  Claims claims;               // The points that its disks hold.
+  bool fills = false;          // They are to be filled from those instead.
   uint64_t checked_first = 64 * kMiB;            // So much of a claim is checked before its disk is served.
   std::map<std::string, OlderFill> older_fills;  // By GROUP/VOLUME.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};
+
+  // For a volume that the log does not have, and whose start takes a while.
+  std::function<void(const std::string& volume, std::string_view reason)> on_delay = [](auto&, auto) {};
+
+  std::vector<VolumeName> named;  // If set, all that it was given, whether or not their primaries opened.
 };
 
 class Splitter {

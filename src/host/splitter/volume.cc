@@ -126,6 +126,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_return co_await compare_and_resend(replica_, protection_, order.ranges);
     case OrderKind::kReserve:
       require_no_clients("roll back");
+      replica_.origin.require_checked();
       co_await rollback_.promise(order);
       co_return co_await rechecker_.settle_doubt(status);  // Only what history knows of is put back.
     case OrderKind::kSettle:

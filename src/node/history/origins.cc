@@ -3,6 +3,7 @@
 
 #include <openssl/crypto.h>
 
+#include "base/util/units.h"
 #include "history/differences.h"
 #include "history/pack_order.h"
 #include "history/point.h"
@@ -26,17 +27,39 @@ bool is_of_a_fill(std::string_view pin) {
   return pin.starts_with(kFillPinBegins) || pin.starts_with(kFilledPinBegins);
 }
 
-Bytes grant_for(const Key& key, const Identity& host, const Origin& origin) {
-  return Bytes::copy_of(derive_key(
-      key, fmt::format("origin {:?} {:?} {} {} {} {:?}", host.name, origin.group, origin.group_id.value,
-                       origin.volume.value, origin.position.value, origin.bookmark)));
+Bytes grant_for(const Key& key, const std::string& host, const Origin& origin) {
+  return Bytes::copy_of(
+      derive_key(key, fmt::format("origin {:?} {:?} {} {} {} {:?}", host, origin.group, origin.group_id.value,
+                                  origin.volume.value, origin.position.value, origin.bookmark)));
 }
 
-void require_grant(const Key& key, const Identity& host, const Origin& origin) {
-  const Bytes right = grant_for(key, host, origin);
-  if (origin.grant.size() != right.size() ||
-      CRYPTO_memcmp(origin.grant.data(), right.data(), right.size()) != 0)
-    throw Error(ErrorCode::kUsage, "host {} has not been given that point", host.name);
+std::string in_pin_name(const std::string& host, const std::string& user) {
+  return fmt::format("{:016x}-", checksum(Bytes(host + " " + user)));
+}
+
+// Whether the volume that the grant was made for is now the caller's. The pin's name vouches for `user`, and
+// only a volume's own point can have none.
+Task<bool> was_moved_to(ClusterClient& cluster, const Identity& caller, const Origin& origin) {
+  const size_t slash = origin.user.find('/');
+  const std::string group = origin.user.substr(0, slash);
+  const LogStatus log = co_await cluster.call_leader(group, LogStatusRequest{.quick = true}, kPatience);
+  const std::optional<VolumeId> id = log.state.find_volume(origin.user.substr(slash + 1));
+  if (!id || log.state.volumes.at(*id).host != caller.name) co_return false;
+  if (origin.bookmark.empty()) co_return log.group.id == origin.group_id&& id == origin.volume;
+  co_return origin.bookmark.find(in_pin_name(origin.host, origin.user)) != std::string::npos;
+}
+
+Task<> require_grant(ClusterClient& cluster, const Key& key, const Identity& caller, const Origin& origin) {
+  const auto is_for = [&](const std::string& host) {
+    const Bytes right = grant_for(key, host, origin);
+    return origin.grant.size() == right.size() &&
+           CRYPTO_memcmp(origin.grant.data(), right.data(), right.size()) == 0;
+  };
+  if (is_for(caller.name)) co_return;
+  if (is_for(origin.host)) {
+    if (co_await was_moved_to(cluster, caller, origin)) co_return;
+  }
+  throw Error(ErrorCode::kUsage, "host {} has not been given that point", caller.name);
 }
 
 Task<> unpin(ClusterClient& cluster, std::string group, std::string bookmark) {
@@ -50,8 +73,16 @@ Task<> unpin(ClusterClient& cluster, std::string group, std::string bookmark) {
   }
 }
 
-std::string in_pin_name(const Identity& host, const std::string& user) {
-  return fmt::format("{:016x}-", checksum(Bytes(host.name + " " + user)));
+// The names of one user's pins sort by when they were asked for.
+Task<> unpin_earlier(ClusterClient& cluster, const Origin& origin) {
+  const std::string ending = origin.bookmark.substr(origin.bookmark.find('-') + 1);
+  const std::string user = ending.substr(0, ending.find('-') + 1);
+  const auto all = co_await cluster.call_leader(origin.group, ListBookmarksRequest{}, kPatience);
+  for (const Bookmark& other : all) {
+    const size_t at = other.name.find(user);
+    if (at != std::string::npos && other.name.substr(at) < ending)
+      co_await unpin(cluster, origin.group, other.name);
+  }
 }
 
 std::string in_pin_name(Timestamp time) {
@@ -110,8 +141,11 @@ Task<> release(ClusterClient& cluster, Origin origin) {
   if (!bookmark->pinned || !is_of_a_fill(first) || !may_fall_into_a_gap(origin, log.state))
     co_return co_await unpin(cluster, origin.group, origin.bookmark);
   if (origin.bookmark == first) {
-    const CreateBookmarkRequest creation{
-        .name = second, .pinned = true, .token = checksum(Bytes(second)) | 1, .time = origin.time};
+    const CreateBookmarkRequest creation{.name = second,
+                                         .pinned = true,
+                                         .token = checksum(Bytes(second)) | 1,
+                                         .time = origin.time,
+                                         .is_for_origin = true};
     co_await cluster.call_leader(origin.group, creation, kPatience);
     co_await unpin(cluster, origin.group, first);
   }
@@ -120,7 +154,7 @@ Task<> release(ClusterClient& cluster, Origin origin) {
 
 Task<std::vector<FillPin>> find_fill_pins(Kv& kv, FindFillPinsRequest request) {
   std::map<std::string, std::string> users;
-  for (const auto& [user, host] : request.hosts) users[in_pin_name({Role::kHost, host}, user)] = user;
+  for (const auto& [user, host] : request.hosts) users[in_pin_name(host, user)] = user;
   std::vector<FillPin> found;
   const KvListing groups = co_await kv.list(group_key(""));
   co_await parallel_for(groups.entries.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
@@ -137,31 +171,22 @@ Task<std::vector<FillPin>> find_fill_pins(Kv& kv, FindFillPinsRequest request) {
   co_return found;
 }
 
-// The names of one user's pins sort by when they were asked for.
 Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOriginRequest& request,
                    Timestamp time) {
-  const std::string user = in_pin_name(host, request.user);
-  const std::string ending = user + in_pin_name(request.asked);
+  const std::string ending = in_pin_name(host.name, request.user) + in_pin_name(request.asked);
   const CreateBookmarkRequest creation{
       .name = fmt::format("{}{}", request.is_for_fill ? kFillPinBegins : "check-", ending),
       .pinned = true,
       .token = checksum(Bytes(ending)) | 1,
-      .time = time};
-  Bookmark made;
+      .time = time,
+      .is_for_origin = true};
   try {
-    made = co_await cluster.call_leader(request.group, creation, kPatience);
+    co_return co_await cluster.call_leader(request.group, creation, kPatience);
   } catch (const Error& error) {
     // It has stopped being a point just now. Resolved again, its position may name a later one.
     if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kInGap) throw;
     throw Error(ErrorCode::kUnavailable, "{}", error.what());
   }
-  const auto all = co_await cluster.call_leader(request.group, ListBookmarksRequest{}, kPatience);
-  for (const Bookmark& other : all) {
-    const size_t at = other.name.find(user);
-    if (at != std::string::npos && other.name.substr(at) < ending)
-      co_await unpin(cluster, request.group, other.name);
-  }
-  co_return made;
 }
 
 }  // namespace
@@ -182,7 +207,19 @@ Task<> require_sound_fills(ClusterClient& cluster, std::string group) {
   }
 }
 
-Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest request) {
+void require_saved_writes(const LogStatus& log, std::span<const std::string> volumes, Mark latest) {
+  for (const auto& [id, volume] : log.state.volumes) {
+    if (volume.written_at <= latest.time || std::ranges::count(volumes, volume.name) == 0) continue;
+    throw Error(
+        ErrorCode::kUsage,
+        "`latest` is held back at {1}, and lacks what {2} saved until {3}. `varve group show {0}` says "
+        "what later moments wait for. To go on without those writes, give `{0}@position:{4}` instead",
+        log.group.name, format_time(latest.time), volume.name, format_time(volume.written_at),
+        latest.position.value);
+  }
+}
+
+Task<PinnedOrigin> HistoryService::pin_origin(Identity caller, PinOriginRequest request) {
   const auto archive = archive_for(0);
   Source source(*archive, request.group, &cluster_);
   source.judge_only({request.volume});
@@ -211,14 +248,16 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
       throw;
     mark.position = *position;
   }
-  // A volume's own `latest` is its last write, unless a gap holds it back. This fill may end that gap.
+  // A volume's own `latest` is its last write, unless a gap follows it. Others may then have later ones.
   const auto has_gone_on = [&](const auto& other) {
     return other.first != present && other.second.written_at > origin.time;
   };
-  const bool is_in_gap = !log.state.gaps.empty() && !log.state.gaps.back().to;
+  const bool is_in_gap =
+      !log.state.gaps.empty() && log.state.gaps.back().to.value_or(Timestamp::max()) > origin.time;
   const bool stays_put = std::holds_alternative<Latest>(point) &&
                          request.user == request.group + "/" + request.volume &&
                          !(is_in_gap && std::ranges::any_of(log.state.volumes, has_gone_on));
+  std::set<std::string> volumes;
   const auto describe = [&]() -> Task<> {
     const auto room = co_await room_.openings.acquire();
     const auto moment = co_await Moment::open(source, mark);
@@ -227,7 +266,12 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     origin.volume = {};
     if (volume == moment->volumes().end()) co_return;
     if (!is_given && volume->first != present) throw Error(not_its_own);
-    if (!stays_put && request.shared_by && *request.shared_by < moment->volumes().size()) {
+    if (std::holds_alternative<Latest>(point) && origin.bookmark.empty())
+      require_saved_writes(log, request.shared_by, {origin.time, moment->position()});
+    volumes.clear();
+    for (const auto& [id, shape] : moment->volumes()) volumes.insert(shape.name);
+    const std::set<std::string> shared(request.shared_by.begin(), request.shared_by.end());
+    if (!stays_put && !shared.empty() && !std::ranges::includes(shared, volumes)) {
       throw Error(ErrorCode::kUsage,
                   "this splitter takes only some of its volumes, and another would get another moment. Give "
                   "each `{}@position:{}` instead",
@@ -238,7 +282,7 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
     origin.position = moment->position();
   };
   co_await describe();
-  if (origin.volume == VolumeId{}) co_return Origin{};
+  if (origin.volume == VolumeId{}) co_return PinnedOrigin{};
   if (origin.time != Timestamp{}) {
     const Bookmark pinned = co_await pin(cluster_, caller, request, origin.time);
     origin.bookmark = pinned.name;
@@ -254,22 +298,37 @@ Task<Origin> HistoryService::pin_origin(Identity caller, PinOriginRequest reques
   }
   // A deletion that has not seen the pin has ended the log before it was made.
   co_await cluster_.call_leader(request.group, LogStatusRequest{.group = log.group.id}, kPatience);
-  origin.grant = grant_for(bucket_.key, caller, origin);
-  co_return origin;
+  origin.host = caller.name;
+  origin.user = request.user;
+  origin.grant = grant_for(bucket_.key, caller.name, origin);
+  co_return PinnedOrigin{std::move(origin), std::move(volumes)};
 }
 
 Task<Done> HistoryService::unpin_origin(Identity caller, UnpinOriginRequest request) {
-  require_grant(bucket_.key, caller, request.origin);
+  const Origin& origin = request.origin;
+  co_await require_grant(cluster_, bucket_.key, caller, origin);
+  if (origin.bookmark.empty()) co_return Done{};
   try {
-    co_await release(cluster_, request.origin);
+    if (request.why == Unpinning::kUnused) {
+      co_await unpin(cluster_, origin.group, origin.bookmark);
+    } else {
+      co_await unpin_earlier(cluster_, origin);
+    }
+    if (request.why == Unpinning::kEnded) co_await release(cluster_, origin);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;
   }
   co_return Done{};
 }
 
+Task<Done> HistoryService::await_commit(Identity caller, AwaitCommitRequest request) {
+  co_await admit(caller, request.group, request.volume, {});
+  co_await cluster_.call_leader(request.group, WaitShippedRequest{.patience = kPatience}, kPatience);
+  co_return Done{};
+}
+
 Task<std::shared_ptr<Moment>> HistoryService::open_origin(const Identity& caller, const Origin& origin) {
-  require_grant(bucket_.key, caller, origin);
+  co_await require_grant(cluster_, bucket_.key, caller, origin);
   std::shared_ptr<OpenOrigin>& known = origins_[{origin.group_id, origin.position}];
   if (!known) known = std::make_shared<OpenOrigin>(archive_for(0), origin.group, cluster_);
   const std::shared_ptr<OpenOrigin> open = known;

@@ -2,11 +2,15 @@
 #pragma once
 
 #include "clients/etcd/kv.h"
+#include "history/moment.h"
 #include "protocol/cluster_client.h"
 
 namespace varve {
 
 void serve_fill_pins(Kv& kv, RpcServer& server);
+
+// For a `--from` of `latest`. Throws kUsage if that lacks a write which `log` has of one of those volumes.
+void require_saved_writes(const LogStatus& log, std::span<const std::string> volumes, Mark latest);
 
 // Throws kInGap if a volume of `group` was filled from a point that has since been found to be in a gap,
 // until an operator unpins that point.

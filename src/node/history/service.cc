@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "history/last_change.h"
 #include "history/point.h"
 #include "node/history/origins.h"
 #include "stored/pack/pack_error.h"
@@ -67,6 +68,7 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
   server.handle<PinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::pin_origin, this));
   server.handle<UnpinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::unpin_origin, this));
+  server.handle<AwaitCommitRequest>({Role::kHost}, std::bind_front(&HistoryService::await_commit, this));
   server.handle<ReadOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::read_origin, this));
   server.handle<ListChangesRequest>({Role::kHost}, std::bind_front(&HistoryService::list_changes, this));
   server.handle<JudgeFillsRequest>(kEveryone, [this](Identity, JudgeFillsRequest request) -> Task<Done> {
@@ -92,22 +94,33 @@ Task<std::optional<VolumeAtPoint>> HistoryService::find_point(Identity caller, F
   const LogStatus log = co_await admit(caller, request.group, request.volume, {});
   const Point point = parse_point(request.point);
   VolumeAtPoint found;
+  const auto archive = archive_for(kComparing);
+  Source source(*archive, request.group, &cluster_);
+  const LogStatus before = co_await source.status();
   if (const auto* position = std::get_if<Position>(&point)) {
     if (*position > log.state.position)
       throw Error(ErrorCode::kNotRetained, "the log of {} has not reached that position", request.group);
     found.position = *position;
+    try {
+      found.changed_at = (co_await last_change(source, {.position = *position})).time;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kInGap) throw;
+    }
   } else {
-    const auto archive = archive_for(kComparing);
-    Source source(*archive, request.group, &cluster_);
     source.judge_only({log.state.volumes.at(request.volume).name});
-    found.time = co_await resolve_point(source, point);
+    found.changed_at = found.time = co_await resolve_point(source, point);
     const auto room = co_await room_.openings.acquire();
     found.position = (co_await Moment::open(source, {found.time}))->position();
+    if (std::holds_alternative<Latest>(point))
+      require_saved_writes(before, request.claimed_for, {found.time, found.position});
   }
   const auto reader = group_reader_for(log.group, kComparing);
   const auto moment = co_await reader->moment_at(found.position);
   if (!moment->volumes().contains(request.volume)) co_return std::nullopt;
   found.size = moment->volumes().at(request.volume).size;
+  for (const auto& [id, volume] : moment->volumes()) {
+    if (before.state.volumes.contains(id)) found.volumes.insert(volume.name);
+  }
   co_return found;
 }
 

@@ -55,7 +55,8 @@ class HistoryService {
     Instant used;
   };
 
-  Task<Origin> pin_origin(Identity caller, PinOriginRequest request);
+  Task<PinnedOrigin> pin_origin(Identity caller, PinOriginRequest request);
+  Task<Done> await_commit(Identity caller, AwaitCommitRequest request);
   Task<Done> unpin_origin(Identity caller, UnpinOriginRequest request);
   Task<std::shared_ptr<Moment>> open_origin(const Identity& caller, const Origin& origin);
   Task<OriginBytes> read_origin(Identity caller, ReadOriginRequest request);

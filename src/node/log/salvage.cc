@@ -31,7 +31,7 @@ bool has_abandoned_gap(const GroupState& state, Timestamp time) {
     return is_in_gap(volume) &&
            (time - volume.clean_at < kHostIsLostAfter || volume.is_filling || volume.unchecked_since);
   };
-  return has_open_gap(state) && !state.is_rolling_back() &&
+  return has_open_gap(state) && !state.is_rolling_back() && !is_between_origins(state) &&
          std::ranges::none_of(state.volumes | std::views::values, is_at_work);
 }
 

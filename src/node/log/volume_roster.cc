@@ -24,6 +24,12 @@ VolumeView VolumeRoster::view(const GroupState& state, const Identity& caller,
   VolumeView result{.group = leader_->group(), .position = state.position, .time = state.time};
   result.bypass_needs = bypass_needs(state);
   result.volumes_in_group = state.volumes.size();
+  for (const auto& [other, awaited] : state.awaited_disks) {
+    result.awaits_disks = true;
+    if (other == name) result.awaited = awaited;
+    if (awaited.named_with == name) result.named_with.push_back(other);
+    if (awaited.named_with.empty()) result.awaits_other_splitters = true;
+  }
   if (const auto retired = state.retired.find(name); retired != state.retired.end())
     result.retired_at = retired->second;
   if (const auto id = state.find_volume(name)) {
@@ -59,6 +65,7 @@ VolumeView VolumeRoster::check(const Arrival& arrival, size_t added) const {
     throw Error(ErrorCode::kExists, "another splitter has written {} meanwhile", request.volume);
   if (found.id == VolumeId{} && leader_->head().volumes.size() + added >= kMaxVolumesInGroup)
     throw Error(ErrorCode::kUsage, "a group holds at most {} volumes", kMaxVolumesInGroup);
+  if (request.origin_change) check_origin_change(leader_->head(), *request.origin_change);
   return found;
 }
 
@@ -91,7 +98,8 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
     steps.push_back({arrival,
                      found->id,
                      {request.volume, caller.name, request.session, request.size, 0, request.lineage,
-                      Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen, request.state_id},
+                      Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen, request.state_id,
+                      request.origin_change, request.no_longer_named},
                      (!may_have_a_splitter(found->state) || found->state.given_up) &&
                          found->state.session != request.session});
   }

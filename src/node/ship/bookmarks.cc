@@ -26,10 +26,11 @@ std::vector<Bookmark>::iterator find_named(BookmarkList& list, const GroupInfo& 
   return found;
 }
 
-Task<> require_restorable(GroupLog& log, Timestamp time) {
+Task<> require_restorable(GroupLog& log, Timestamp time, bool is_for_origin) {
   const std::string name = log.group().name;
   for (const Instant deadline = now() + kSettlePatience;;) {
-    const GroupState& state = log.committed();
+    GroupState state = log.committed();
+    if (is_for_origin) state.judge_only({});
     if (!state.first_point || time < *state.first_point || find_outage(state.first_copies, time) != nullptr) {
       throw Error(ErrorCode::kNotRetained,
                   "{0} cannot be restored to the present, as a first copy or a rollback has not ended: see "
@@ -101,7 +102,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   if (request.time > made.time)
     throw Error(ErrorCode::kNotRetained, "a bookmark cannot name a moment in the future");
   made.time = request.time.value_or(made.time);
-  co_await require_restorable(log, made.time);
+  co_await require_restorable(log, made.time, request.is_for_origin);
   co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
   Bookmark result;
@@ -137,7 +138,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   // A later leader knows nothing of this call, and may have merged gaps meanwhile.
   if (has_many_outages(log.committed())) {
     co_await log.tick();
-    co_await require_restorable(log, result.time);
+    co_await require_restorable(log, result.time, request.is_for_origin);
   }
   co_return result;
 }

@@ -2,10 +2,13 @@
 
 #include <set>
 
+#include "base/util/names.h"
 #include "stored/format/group_state.h"
 
 namespace varve {
 namespace {
+
+constexpr size_t kLongestFrom = 300;
 
 // One that keeps the gap open is still awaited, as another splitter's volume would be.
 void take_off(GroupState& state, const auto& is_meant) {
@@ -34,6 +37,19 @@ void begin(GroupState& state, const std::string& first, const OriginChange& chan
 }
 
 }  // namespace
+
+void check_origin_change(const GroupState& state, const OriginChange& change) {
+  size_t awaited = state.awaited_disks.size();
+  for (const std::string& name : change.volumes) {
+    check_name("volume", name);
+    if (!state.awaited_disks.contains(name)) ++awaited;
+  }
+  if (awaited > kMaxVolumesInGroup)
+    throw Error(ErrorCode::kUsage, "a group holds at most {} volumes", kMaxVolumesInGroup);
+  const auto is_plain = [](char letter) { return letter >= ' ' && letter <= '~'; };
+  if (change.from.size() > kLongestFrom || !std::ranges::all_of(change.from, is_plain))
+    throw Error(ErrorCode::kUsage, "that `--from` names no point");
+}
 
 void note_origin_change(GroupState& state, const Attach& attach) {
   if (!attach.no_longer_named.empty()) {

@@ -32,6 +32,9 @@ struct AwaitedDisk {
   bool is_behind = false;  // Its history is not that point's, so it keeps the gap open.
 };
 
+// Throws kUsage unless a splitter may ask for it.
+void check_origin_change(const GroupState& state, const OriginChange& change);
+
 // Before the attachment itself is applied.
 void note_origin_change(GroupState& state, const Attach& attach);
 

@@ -86,8 +86,8 @@ TestHost::TestHost(Estate& estate, uint64_t size, std::string name)
       name_(std::move(name)) {}
 
 Task<> TestHost::start() {
-  options.volumes = {{{"g", volume_name}, primary.get()}};
-  if (second_primary) options.volumes.push_back({{"g", "w"}, second_primary.get()});
+  options.volumes = {{{group_name, volume_name}, primary.get()}};
+  if (second_primary) options.volumes.push_back({{group_name, "w"}, second_primary.get()});
   for (const ProtectedVolume& volume : options.volumes)
     dynamic_cast<sim::SimPrimary&>(*volume.primary).open();
   running_ = std::make_unique<Running>(*this, estate_.network.attach({Role::kHost, name_}));

@@ -72,13 +72,15 @@ class TestHost {
   Task<> start();
   Task<> protect();  // Starts, and waits until the group is protected.
   Task<> stop();
-  Task<> stop_for_successor() { return running_->splitter.stop_for_successor({"g/" + volume_name}); }
+  Task<> stop_for_successor() {
+    return running_->splitter.stop_for_successor({group_name + "/" + volume_name});
+  }
   void kill() { running_.reset(); }
   void power_cut();
   void cut_off();
   Task<BypassOutcomes> bypass() { return running_->splitter.bypass("operator"); }
 
-  nbd::Export& volume() { return volume("g/" + volume_name); }
+  nbd::Export& volume() { return volume(group_name + "/" + volume_name); }
   nbd::Export& volume(const std::string& name) { return *running_->splitter.exports().at(name); }
   Task<> wait_for_failure() { return running_->splitter.watch_for_failures(); }
 
@@ -94,6 +96,7 @@ class TestHost {
   std::unique_ptr<sim::SimPrimary> primary;
   std::unique_ptr<sim::SimPrimary> second_primary;  // Of g/w, if it is set.
   SplitterOptions options;
+  std::string group_name = "g";
   std::string volume_name = "v";
 
  private:

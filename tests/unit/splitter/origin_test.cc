@@ -1,101 +1,12 @@
 // `protect --from`, with and without `--fill`.
-#include "estate.h"
 #include "history/moment.h"
 #include "history/point.h"
 #include "node/admin/messages.h"
 #include "node/collect/jobs.h"
+#include "origin_rig.h"
 
 namespace varve::splitter {
 namespace {
-
-// Past the pages that are filled, or checked, before the disk is served.
-constexpr uint64_t kFar = 600 * kKiB;
-
-Task<VolumeState> volume_of(Estate& estate) { co_return (co_await estate.state()).volumes.begin()->second; }
-
-Task<> bookmark(Estate& estate, std::string name) {
-  const CreateBookmarkRequest request{.name = std::move(name)};
-  co_await estate.admin.call_leader("g", request, 30s);
-}
-
-// Returns what the bookmark `then` holds.
-Task<Bytes> make_history(Estate& estate, size_t later_writes = 0) {
-  TestHost host(estate);
-  host.primary->tamper(make_write(0, estate.noise(kSize - kFar)));
-  co_await host.protect();
-  co_await host.scribble(20);
-  const Bytes then = host.primary->content();
-  co_await bookmark(estate, "then");
-  for (size_t i = 0; i < later_writes; ++i)
-    co_await host.volume().write(kFar + (i * 100 * kKiB), estate.noise(4 * kKiB));
-  co_await host.stop();
-  co_await estate.ship();
-  co_return then;
-}
-
-// While it is held, the long reads of a check wait, and the long edits of a fill fail.
-class HeldDisk : public sim::SimPrimary {
- public:
-  HeldDisk(sim::World& world, uint64_t size, const bool& is_held)
-      : SimPrimary(world, size), is_held_(is_held) {}
-
-  Task<Bytes> scan(uint64_t offset, size_t length) override {
-    while (is_held_ && length > 16 * kKiB) co_await sleep_for(100ms);
-    co_return co_await read(offset, length);
-  }
-
-  Task<> apply(EditBatch batch) override {
-    uint64_t length = 0;
-    for (const Edit& edit : batch.edits)
-      length += edit.record.kind == RecordKind::kResize ? 0 : edit.record.length;
-    if (is_held_ && length > 300 * kKiB) throw Error(ErrorCode::kFailed, "it is held");
-    co_await SimPrimary::apply(std::move(batch));
-  }
-
- private:
-  const bool& is_held_;
-};
-
-// Without `content` it fills.
-class NewHost : public TestHost {
- public:
-  explicit NewHost(Estate& estate, const Bytes& content = {}, std::string name = "host")
-      : TestHost(estate, 0, std::move(name)) {
-    primary = std::make_unique<HeldDisk>(estate.world, content.size(), is_held);
-    if (!content.empty()) primary->tamper(make_write(0, content), sim::SimPrimary::Trace::kNone);
-    options = {.claims = {{"g", "then"}}, .fills = content.empty(), .checked_first = 4 * kKiB};
-  }
-
-  bool is_held = true;
-
-  void flip(uint64_t offset) const {
-    primary->tamper(
-        make_write(offset, Bytes(std::string(1, static_cast<char>(~primary->peek({offset, 1}).data()[0])))));
-  }
-};
-
-Task<> wait_until_whole(Estate& estate) {
-  for (;; co_await sleep_for(50ms)) {
-    const VolumeState volume = co_await volume_of(estate);
-    if (!volume.is_filling && !volume.unchecked_since) co_return co_await estate.wait_until_protected();
-  }
-}
-
-Task<size_t> count_pins(Estate& estate) {
-  co_return std::ranges::count_if(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 30s),
-                                  &Bookmark::pinned);
-}
-
-Task<bool> is_unproven(Estate& estate, Timestamp time) {
-  co_return find_outage((co_await estate.state()).unproven_stretches(), time) != nullptr;
-}
-
-Task<> expect_refused(TestHost& host) {
-  const Bytes before = host.primary->content();
-  EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
-  host.kill();
-  EXPECT_TRUE(host.primary->content() == before);
-}
 
 Task<> collect(Estate& estate) { co_await await_job(estate.admin, CollectRequest{}, 30s); }
 
@@ -191,8 +102,9 @@ TEST(Origin, ACheckThatNeverEndedProvesNothing) {
           host.is_held = false;
           co_await host.start();
           co_await wait_until_whole(estate);
-          EXPECT_TRUE(!loses_all || co_await is_unproven(estate, first));
-          EXPECT_EQ(find_outage((co_await estate.state()).gaps, first) == nullptr, loses_all);
+          EXPECT_TRUE(co_await is_unproven(estate, first));
+          EXPECT_EQ(find_outage((co_await estate.state()).gaps, first), nullptr);
+          co_await host.expect_mirrored();
         },
         {}, 1);
   }
@@ -369,7 +281,8 @@ TEST(Fill, AnotherHostGetsOnlyThePointThatItWasGiven) {
         RpcClient rpc(*network);
         ClusterClient cluster(rpc, Estate::seeds());
         const PinOriginRequest pin{"g", "v", "for-host-other", "g/w"};
-        ReadOriginRequest read{co_await cluster.call_any(pin, 30s), std::vector(1, Range{7, 9})};
+        const PinnedOrigin pinned = co_await cluster.call_any(pin, 30s);
+        ReadOriginRequest read{pinned.origin, std::vector(1, Range{7, 9})};
         EXPECT_EQ((co_await cluster.call_any(read, 30s)).content, then.slice(7, 9));
         read.origin.position = read.origin.position + 1;
         EXPECT_EQ(co_await failure_of(cluster.call_any(read, 30s)), ErrorCode::kUsage);

@@ -1,0 +1,229 @@
+// A disk is written only if it is as a fill left it, and is served only once it has been judged.
+#include "node/admin/messages.h"
+#include "origin_rig.h"
+#include "rollback_rig.h"
+
+namespace varve::splitter {
+namespace {
+
+// A held fill has not begun there.
+constexpr uint64_t kUnfilled = kSize - (100 * kKiB);
+
+class HeldDevice : public HeldDisk {
+ public:
+  using HeldDisk::HeldDisk;
+  bool can_shrink() const override { return false; }
+};
+
+// The volume c/v, which is filled from g/v.
+class CloneHost : public NewHost {
+ public:
+  explicit CloneHost(Estate& estate) : NewHost(estate), estate_(estate) {
+    group_name = "c";
+    options.claims = {{"c", "g/v@then"}};
+  }
+
+  Task<> create_group() {
+    group_ = {{estate_.world.random()}, "c", {}};
+    co_await estate_.admin.call_any(CreateGroupRequest{group_}, 30s);
+  }
+
+  // Returns once the splitter serves on without protection.
+  Task<> delete_group() {
+    DeleteGroupRequest request{group_};
+    request.hosts["v"] = "host";
+    co_await estate_.admin.call_any(request, 30s);
+    co_await sleep_for(1min);
+  }
+
+ private:
+  Estate& estate_;
+  GroupInfo group_;
+};
+
+Task<> until_marked(TestHost& host) {
+  while (host.primary->size() == 0 || is_all_zero(host.primary->peek(mark_places(kSize).back())))
+    co_await sleep_for(100us);
+}
+
+TEST(HalfFilled, AFillThatNeverServedOverwritesNoLaterData) {
+  for (const bool is_asked_again : {false, true}) {
+    for (const Range mine : {Range{0, kSize}, Range{kFar, 9}, Range{9, 9}}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        co_await make_history(estate);
+        NewHost host(estate);
+        co_await race(host.start(), until_marked(host));
+        host.kill();
+        host.is_held = false;
+        host.primary->tamper(make_write(mine.offset, estate.noise(mine.length)));
+        if (!is_asked_again) host.options = {.supersedes_until = Timestamp::max()};
+        if (is_asked_again || mine.length < kSize) co_return co_await expect_refused(host);
+        const Bytes content = host.primary->content();
+        co_await host.protect();
+        co_await sleep_for(10s);
+        EXPECT_TRUE(host.primary->content() == content);
+        EXPECT_EQ(co_await count_pins(estate), 0);
+        co_await host.expect_mirrored();
+      };
+      simulate(body, {}, 1);
+    }
+  }
+}
+
+TEST(HalfFilled, AFillThatNeverServedGoesOnIfItIsAskedForAgain) {
+  simulate([](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate, 2);
+    NewHost host(estate);
+    host.is_held = false;
+    for (Duration life = 1ms; life < 1s; life = life * 5 / 4) {
+      co_await race(host.start(), sleep_for(life));
+      host.power_cut();
+    }
+    co_await host.start();
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == then);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(HalfFilled, AFileThatWasWrittenJustAfterAKillIsRefused) {
+  const auto body = [](Estate& estate) -> Task<> {
+    co_await make_history(estate);
+    NewHost host(estate);
+    co_await host.start();
+    host.kill();
+    host.primary->tamper(make_write(kUnfilled, estate.noise(9)));
+    co_await expect_refused(host);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, ADeviceIsFilledAroundWhatAnotherProgramWrote) {
+  const auto body = [](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    NewHost host(estate);
+    host.primary = std::make_unique<HeldDevice>(estate.world, kSize, host.is_held);
+    co_await host.start();
+    host.kill();
+    const Bytes foreign = estate.noise(9);
+    host.primary->tamper(make_write(kUnfilled, foreign), sim::SimPrimary::Trace::kNone);
+    host.is_held = false;
+    co_await host.start();
+    co_await sleep_for(1min);
+    EXPECT_EQ(host.primary->peek({kUnfilled, 9}), foreign);
+    EXPECT_EQ(co_await failure_of(host.volume().read(kUnfilled, 9)), ErrorCode::kDamaged);
+    co_await host.volume().write(kUnfilled, then.slice(kUnfilled, 9));
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == then);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, ADeviceThatHasGrownGoesOnAfterACleanStop) {
+  const auto body = [](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    NewHost host(estate);
+    host.primary = std::make_unique<HeldDevice>(estate.world, kSize + 4 * kKiB, host.is_held);
+    co_await host.start();
+    co_await host.stop();
+    host.primary->tamper(make_resize(kSize + kMiB), sim::SimPrimary::Trace::kNone);
+    host.is_held = false;
+    co_await host.start();
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->peek({0, kSize}) == then);
+    co_await host.expect_mirrored();
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, ADeletedClonesDiskIsNotFilledOnceItHasOtherData) {
+  for (const bool has_new_group : {false, true}) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      co_await make_history(estate);
+      CloneHost host(estate);
+      co_await host.create_group();
+      co_await host.start();
+      co_await host.delete_group();
+      co_await host.stop();
+      host.is_held = false;
+      host.primary->tamper(make_write(0, estate.noise(kSize)));
+      if (has_new_group) co_await host.create_group();
+      host.options = {};
+      co_await expect_refused(host);
+    };
+    simulate(body, {}, 1);
+  }
+}
+
+TEST(HalfFilled, ADeletedCloneThatIsAsItWasLeftIsStillServed) {
+  const auto body = [](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    CloneHost host(estate);
+    co_await host.create_group();
+    co_await host.start();
+    co_await host.delete_group();
+    co_await host.stop();
+    host.is_held = false;
+    co_await host.start();
+    EXPECT_EQ(co_await host.volume().read(kFar, 9), then.slice(kFar, 9));
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, ACloneThatIsMadeAnewWaitsOutAnOutageAndIsNeverServedEmpty) {
+  const auto body = [](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    CloneHost host(estate);
+    host.is_held = false;
+    co_await host.create_group();
+    co_await host.start();
+    co_await sleep_for(10s);
+    co_await host.delete_group();
+    co_await host.stop();
+    co_await host.create_group();
+    host.primary->tamper(make_zero(0, kSize));
+    host.cut_off();
+    const Promise<> started;
+    Scope starting;
+    starting.spawn(deliver(host.start(), started));
+    co_await sleep_for(1min);
+    EXPECT_FALSE(started.settled());
+    estate.network.heal();
+    co_await started.get();
+    EXPECT_TRUE(co_await host.volume().read(0, kSize) == then);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, ARefusedFillLeavesThePinOfTheOneThatIsUnderWay) {
+  const auto body = [](Estate& estate) -> Task<> {
+    co_await make_history(estate);
+    NewHost host(estate);
+    co_await host.start();
+    co_await host.stop();
+    const auto pins = co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 30s);
+    NewHost other(estate);
+    other.primary = std::make_unique<HeldDevice>(estate.world, kMiB, other.is_held);
+    co_await expect_refused(other);
+    EXPECT_TRUE(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 30s) == pins);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, DamageUnderASampledPageFailsOnlyItsOwnReads) {
+  const auto body = [](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    const auto packs = co_await take_packs_away(estate);
+    NewHost host(estate);
+    host.is_held = false;
+    co_await host.start();
+    EXPECT_EQ(co_await failure_of(host.volume().read(0, 4 * kKiB)), ErrorCode::kDamaged);
+    estate.store.objects().insert(packs.begin(), packs.end());
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == then);
+  };
+  simulate(body, {}, 1);
+}
+
+}  // namespace
+}  // namespace varve::splitter
