@@ -113,11 +113,9 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   for (const auto& [id, volume] : group.state().volumes) {
     if (volume.is_filling) rows.push_back({"Filling", volume.name});
     if (volume.unchecked_since) rows.push_back({"Checking", volume.name});
-    for (const Divergence& divergence : volume.divergences) {
-      if (divergence.is_pinned_at(group.state().time))
-        rows.push_back({"Way back", divergence.describe(group.group.name, volume.name)});
-    }
   }
+  for (const WayBack& way : group.state().pinned_ways_back())
+    rows.push_back({"Way back", way.divergence.describe(group.group.name, way.volume)});
   if (!is_current) rows.push_back({"Volumes", group.stored ? "as last shipped" : "unknown"});
   if (!group.spoiled().empty()) add_ranges(rows, "May be spoiled", group.spoiled());
   if (group.stored && group.stored->has_unchecked_damage)

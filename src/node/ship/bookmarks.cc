@@ -201,7 +201,7 @@ Task<> Bookmarks::drop_expired(GroupInfo group) {
 }
 
 Task<> Bookmarks::expire_alerts(GroupLog& log) {
-  if (log.committed().alerts.empty()) co_return;
+  if (log.committed().alerts.empty() && log.committed().ways_back.empty()) co_return;
   const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(log.group().name));
   if (record.value.catalogue.group.id != log.group().id) co_return;
   co_await log.amend(

@@ -21,6 +21,15 @@ struct Divergence {
   std::string describe(std::string_view group, std::string_view volume) const;
 };
 
+// The group's pin of such a moment. It outlives its volume, and ends by the clock that history ages by.
+struct WayBack {
+  std::string volume;
+  Divergence divergence;
+};
+
+// One for each moment. Past a limit the newest takes the place of the last.
+void add_way_back(std::vector<WayBack>& ways_back, WayBack newest);
+
 // Keeps the newest, and the first few that are still pinned, so that later ones cannot push a pin along.
 void add_divergence(std::vector<Divergence>& divergences, Divergence newest);
 

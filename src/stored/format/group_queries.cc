@@ -62,6 +62,20 @@ std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
   return live;
 }
 
+std::vector<WayBack> GroupState::pinned_ways_back() const {
+  std::vector<WayBack> all = ways_back;
+  for (const auto& [id, volume] : volumes) {
+    for (const Divergence& divergence : volume.divergences) {
+      const auto is_it = [&](const WayBack& way) {
+        return way.divergence.moment_before == divergence.moment_before && way.volume == volume.name;
+      };
+      if (divergence.is_pinned_at(time) && std::ranges::none_of(ways_back, is_it))
+        all.push_back({volume.name, divergence});
+    }
+  }
+  return all;
+}
+
 std::vector<Outage> GroupState::gaps_and_withheld() const {
   std::vector<Outage> all = gaps;
   for (const auto& [host, stretches] : withheld) {

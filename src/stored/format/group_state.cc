@@ -129,6 +129,18 @@ void suspect_silence(GroupState& state, const VolumeState& volume) {
   limit_suspect(state.suspect);
 }
 
+// Retention keeps the moment at which a splitter was last heard, and may have thinned later ones. So that is
+// the one to name, if it holds the same.
+Timestamp moment_before_change(const GroupState& state, const VolumeState& volume, Timestamp gap_from,
+                               const Lapse& details) {
+  const bool is_the_same =
+      details.outside_change && details.outside_change->while_away &&
+      state.outage_at(volume.clean_at) == nullptr &&
+      state.first_point.value_or(Timestamp::max()) <= volume.clean_at &&
+      none_of_volumes(state, [&](const VolumeState& other) { return other.written_at > volume.clean_at; });
+  return std::min(state.before_outages(gap_from + 1ns), is_the_same ? volume.clean_at : Timestamp::max());
+}
+
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
   if (details.bypassed_at) hold_bypassers_from(state, volume, *details.bypassed_at);
@@ -164,7 +176,8 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     open_outage(state.gaps, from);
     volume.disk.origin = details.origin;  // In any later lapse, it may have changed unseen.
     if (details.differs || volume.awaits_repair) {
-      add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
+      add_divergence(volume.divergences, {moment_before_change(state, volume, from, details), time});
+      add_way_back(state.ways_back, {volume.name, volume.divergences.back()});
       if (!volume.disk.wrong) volume.disk.wrong = volume.divergences.back();
     }
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
@@ -293,6 +306,9 @@ void retire(GroupState& state, const Record& record) {
   if (state.retired.size() > kMaxVolumesInGroup)
     state.retired.erase(
         std::ranges::min_element(state.retired, {}, [](const auto& entry) { return entry.second; }));
+  for (const Divergence& divergence : volume.divergences) {
+    if (divergence.is_pinned_at(record.time)) add_way_back(state.ways_back, {volume.name, divergence});
+  }
   forget_named_with(state, volume.name);
   state.volumes.erase(record.volume);
   count_splitters(state);
@@ -542,7 +558,8 @@ bool GroupState::expire_alerts(Timestamp now) {
   for (const auto& [volume, alert] : live_alerts()) {
     if (now - alert.raised > EncryptionAlert::kKeptFor) dismiss_alert(volume, alert.raised);
   }
-  return alerts.size() < before;
+  const auto has_expired = [&](const WayBack& way) { return !way.divergence.is_pinned_at(now); };
+  return std::erase_if(ways_back, has_expired) > 0 || alerts.size() < before;
 }
 
 void GroupState::add_volume(VolumeId id, const Attach& details, Timestamp since) {

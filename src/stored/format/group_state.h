@@ -229,6 +229,8 @@ struct GroupState {
 
   std::map<std::string, AwaitedDisk> awaited_disks;  // By the volume's name: see origin_change.h.
 
+  std::vector<WayBack> ways_back;  // Ask pinned_ways_back().
+
   LogMark mark() const { return {position, hash}; }
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
@@ -258,12 +260,15 @@ struct GroupState {
   // A last clean moment that has fallen into an outage gives way to its start.
   std::map<std::string, EncryptionAlert> live_alerts() const;
 
+  // With those that releases up to 0.4.0 kept only in their volumes.
+  std::vector<WayBack> pinned_ways_back() const;
+
   // Returns whether it had one that was `raised` then. If the volume goes on being encrypted, that raises
   // another.
   bool dismiss_alert(const std::string& volume, Timestamp raised);
 
-  // Dismisses those that are too old at `now`, which is by the clock that history ages by. Returns whether
-  // there were any.
+  // Ends the alerts and the ways back that are too old at `now`, which is by the clock that history ages by.
+  // Returns whether there were any.
   bool expire_alerts(Timestamp now);
 
   // The gap, withheld stretch, later first copy or rollback that contains it; or null.

@@ -92,12 +92,10 @@ std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& sta
 std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const GroupState& newest) {
   for (const auto& [id, volume] : newest.volumes) {
     if (volume.rollback) pinned.push_back(volume.rollback->target_time);
-    for (const Divergence& divergence : volume.divergences) {
-      if (divergence.is_pinned_at(newest.time)) pinned.push_back(divergence.moment_before);
-    }
     for (const Timestamp moment : volume.encryption.candidates(newest.time, volume.size))
       pinned.push_back(newest.before_outages(moment));
   }
+  for (const WayBack& way : newest.pinned_ways_back()) pinned.push_back(way.divergence.moment_before);
   for (const auto& [name, alert] : newest.live_alerts()) pinned.push_back(alert.last_clean);
   return pinned;
 }
@@ -125,6 +123,8 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     }
   };
   keep_newest_until(state.time);
+  // Such a moment may have been thinned away before its splitter came back.
+  for (const WayBack& way : state.pinned_ways_back()) keep_newest_until(way.divergence.moment_before);
   for (const Outage& damage : spoiled) {
     if (!damage.to) keep_newest_until(damage.from);  // It may be the newest whole one.
   }
