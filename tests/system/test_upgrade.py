@@ -25,6 +25,7 @@ from lab.harness.programs import VARVE, Background, MiB, run, wait_until
 # Set it before a release, or after a change of format. The gain is no figure, and it has no journal entry.
 RELEASED = os.environ.get("VARVE_RELEASED_BIN", "")
 OLD = Path(RELEASED) / "varve"
+OLDER = Path(os.environ.get("VARVE_OLDER_BIN", "")) / "varve"  # 0.3.0
 pytestmark = [pytest.mark.skipif(not RELEASED, reason="scripts/upgrade runs it"), pytest.mark.long]
 
 LONGEST_WAIT = 10 * SECOND
@@ -34,10 +35,10 @@ GAP = {"on_overload": "gap", "max_stall": "1s"}
 class Site:
     """A lab on the old release. Like systemd, it starts a node that has ended, as what is installed."""
 
-    def __init__(self, lab, stack):
-        self.lab, self.stack = lab, stack
+    def __init__(self, lab, stack, old):
+        self.lab, self.stack, self.old = lab, stack, old
         self.hosts, self.standbys, self.points = {}, {}, []
-        self.installed = {name: OLD for name in lab.names("node")}
+        self.installed = {name: old for name in lab.names("node")}
         self.nodes = {}
         self.desk = "node1"
         self.down = set()
@@ -47,7 +48,7 @@ class Site:
         config = self.lab.dir / f"{name}.toml"
         self.lab.varve("enrol", "host", name, "--out", config, config=self.lab.root / "cluster.toml")
         self.hosts[name] = self.lab.protect(*volumes, size=size, config=config, wait=wait)
-        self.hosts[name].command[0] = str(OLD)
+        self.hosts[name].command[0] = str(self.old)
         return self.hosts[name]
 
     def config_of(self, node):
@@ -168,14 +169,15 @@ class Site:
 def make_site(make_lab, folder, monkeypatch):
     programs = folder / "bin"
     programs.mkdir()
-    (programs / "varve").symlink_to(OLD)
-    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", shutil.copy(OLD.with_name("varve-lab"), programs))
+    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", programs / "varve-lab")
     for module in ("estate", "cluster"):
         monkeypatch.setattr(f"lab.harness.{module}.VARVE", programs / "varve")
     with ExitStack() as stack:
 
-        def make(**options):
-            site = Site(make_lab(**options), stack)
+        def make(old=OLD, **options):
+            (programs / "varve").symlink_to(old)
+            shutil.copy(old.with_name("varve-lab"), programs)
+            site = Site(make_lab(**options), stack, old)
             stack.callback(lambda: [node.kill() for node in site.nodes.values()])
             stack.callback(site.end_respawned_splitters)
             (supervisor := threading.Thread(target=site.supervise)).start()
@@ -452,8 +454,11 @@ def test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_
     assert (lab.restore("gap@latest") / "b.img").read_bytes().startswith(b"alone")
 
 
-def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_site):
-    site = make_site(nodes=4)
+@pytest.mark.parametrize(
+    "old, code, words", [(OLD, 1, "install the new release"), (OLDER, 6, "malformed")], ids=["last", "older"]
+)
+def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_site, old, code, words):
+    site = make_site(old, nodes=4)
     lab = site.lab
     lab.create_group("slow")
     lab.create_group("gap", **GAP)
@@ -466,7 +471,9 @@ def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_s
     site.reload_all(but=["node4"])
     site.finish(site.start_upgrade("--without", "node4", "--yes"))
     assert not lab.process("node4")["pid"]
-    run(OLD, "node", env=lab.env_with(site.config_of("node4")), expect=6, timeout=60)
+    assert (
+        words in run(old, "node", env=lab.env_with(site.config_of("node4")), expect=code, timeout=60).stderr
+    )
     assert set(site.left_to_do()) == {"node4"}
     site.installed["node4"] = VARVE
     site.down.clear()
@@ -478,7 +485,7 @@ def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_s
     "case", ["slow", "slow-and-the-nodes-stop", "slow-and-a-peer-copies", "gap", "gap-and-a-peer-is-stopped"]
 )
 def test_the_advice_after_an_older_splitters_crash_loses_no_write_and_ends_the_refusal(make_site, case):
-    site = make_site(store_latency="2ms-10ms", store_list_delay="0s")
+    site = make_site(OLDER, store_latency="2ms-10ms", store_list_delay="0s")
     lab = site.lab
     lab.create_group("g", **(GAP if case.startswith("gap") else {}))
     host, primary = site.add_host("a", "g/a"), lab.primary("g/a")
@@ -551,7 +558,7 @@ def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes
 def test_a_point_that_the_old_release_spoiled_is_whole_once_its_objects_are_back(make_site):
     """With a segment away for 384 commits, and then the newest, it made a checkpoint without a fallback."""
     site = make_site(
-        store_latency="1ms-5ms", store_errors=0, store_list_delay="0s", set="node.upload_cache=0"
+        OLDER, store_latency="1ms-5ms", store_errors=0, store_list_delay="0s", set="node.upload_cache=0"
     )
     lab, away = site.lab, {}
     folder = lab.data_dir(lab.names("store")[0]) / "objects/varve/timelines"
@@ -639,7 +646,7 @@ def test_an_estate_with_postgresql(make_site):
 
 
 def test_a_fill_that_is_under_way_loses_no_write(make_site, folder):
-    site = make_site()
+    site = make_site(OLDER)
     lab, content = site.lab, os.urandom(24 * MiB)
     lab.create_group("g")
     lab.primary("g/v").write_bytes(content)
