@@ -5,10 +5,9 @@
 
 #include <array>
 #include <csignal>
-#include <cstdlib>
-#include <fstream>
 
 #include "base/io/descriptor.h"
+#include "base/io/kept_program.h"
 #include "base/runtime/child.h"
 #include "cli/command.h"
 #include "node/etcd/member.h"
@@ -25,9 +24,7 @@ struct Options {
 
 // This process becomes etcd, so another keeps its lists of members and of revoked nodes.
 std::vector<std::string> companion_command() {
-  std::vector<std::string> words;
-  std::ifstream own("/proc/self/cmdline");
-  for (std::string word; std::getline(own, word, '\0');) words.push_back(word);
+  std::vector<std::string> words = own_command_line();
   words.at(0) = std::filesystem::read_symlink("/proc/self/exe");
   words.push_back(fmt::format("{}={}", kBesideFlag, getpid()));
   return words;
@@ -39,7 +36,7 @@ std::shared_ptr<Descriptor> start_companion(std::optional<Child>& companion) {
   if (::pipe(ends.data()) != 0) throw_errno("cannot make a pipe");
   std::shared_ptr<Descriptor> ours = Descriptor::adopt(ends[0], {});
   const std::shared_ptr<Descriptor> theirs = Descriptor::adopt(ends[1], {});
-  companion.emplace(companion_command(), ChildOptions{.input = theirs->number()});
+  companion.emplace(companion_command(), ChildOptions{.input = theirs->number(), .inherited = own_environment()});
   return ours;
 }
 
@@ -67,15 +64,12 @@ Task<> run(Invocation& invocation, const Options& options) {
   std::optional<Child> companion;
   // It starts first, so that a member that returns knows what was revoked while it was away.
   const std::shared_ptr<Descriptor> lifeline = start_companion(companion);
-  // Each heartbeat wakes Go's idle threads, which then spin. Two carry what Varve asks of a member.
-  setenv("GOMAXPROCS", "2", 0);  // NOLINT(concurrency-mt-unsafe)
-  CommandLine command = co_await prepare_etcd_member(config);
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  const ExecList arguments(co_await prepare_etcd_member(config));
+  const ExecList variables(etcd_environment());
   stop_with(*lifeline);
   if (companion->poll())
     throw Error(ErrorCode::kFailed, "the process that keeps out revoked nodes has ended");
-  execvp(arguments[0], arguments.data());
+  execvpe(*arguments.get(), arguments.get(), variables.get());
   throw_errno("cannot run etcd, which Debian's package etcd-server has");
 }
 

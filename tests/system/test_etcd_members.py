@@ -198,6 +198,7 @@ def test_an_etcd_that_refuses_a_flag_is_found_out_before_anything_is_changed(lab
     def refuse(flag):
         script.write_text(
             f"#!/bin/bash\n[[ $* != *{flag}* ]] || exit 2\n"
+            'set -- "${@/#--peer-skip/--experimental-peer-skip}"\n'
             f'exec {shutil.which("etcd")} "${{@/#--watch-progress/--experimental-watch-progress}}"\n'
         )
         script.chmod(0o755)

@@ -12,27 +12,6 @@
 #include "base/util/error.h"
 
 namespace varve {
-namespace {
-
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-std::vector<std::string> environment_with(const std::map<std::string, std::string>& added) {
-  std::vector<std::string> entries;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string text = *entry;
-    if (!added.contains(text.substr(0, text.find('=')))) entries.push_back(text);
-  }
-  for (const auto& [name, value] : added) entries.push_back(fmt::format("{}={}", name, value));
-  return entries;
-}
-
-}  // namespace
 
 Child::Child(std::vector<std::string> words, const ChildOptions& options) {
   posix_spawn_file_actions_t files;
@@ -58,10 +37,13 @@ Child::Child(std::vector<std::string> words, const ChildOptions& options) {
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
-  std::vector<std::string> environment = environment_with(options.environment);
-  errno = posix_spawnp(&pid_, words.front().c_str(), &files, &attributes, pointers_to(words).data(),
-                       pointers_to(environment).data());
-  if (errno != 0) throw_errno("cannot run " + words.front());
+  Environment environment = options.environment;
+  environment.insert(options.inherited.begin(), options.inherited.end());
+  const std::string program = words.front();
+  const int failure = posix_spawnp(&pid_, program.c_str(), &files, &attributes,
+                                   ExecList(std::move(words)).get(), ExecList(environment).get());
+  errno = failure;
+  if (failure != 0) throw_errno("cannot run " + program);
 }
 
 Child::~Child() {

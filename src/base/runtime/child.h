@@ -2,19 +2,20 @@
 
 #include <sys/types.h>
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/runtime/environment.h"
 #include "base/runtime/task.h"
 
 namespace varve {
 
 struct ChildOptions {
-  std::map<std::string, std::string> environment;  // Added to ours.
+  Environment environment;  // Added to `inherited`.
   std::string output;  // A file for all that it prints, or else our standard error.
   int input = -1;      // A descriptor to read from, or else it has no input.
+  Environment inherited = environment_for_others();
 };
 
 // Another program, in a process group of its own. Destroying this kills the group, unless

@@ -52,14 +52,27 @@ std::chrono::milliseconds choose_election_timeout(const fs::path& data_dir) {
 // etcd parses all its flags before it looks at this one.
 Task<bool> is_understood(CommandLine command) {
   command.emplace_back("--version");
-  Child etcd(std::move(command), {.output = "/dev/null"});
+  Child etcd(std::move(command), {.output = "/dev/null", .inherited = etcd_environment()});
   co_return co_await etcd.wait() == 0;
 }
 
+// Before 3.6 etcd knows only the first spelling, and from 3.7 on only the second.
+Task<> add_once_experimental(CommandLine& words, std::string flag) {
+  for (const char* prefix : {"--experimental-", "--"}) {
+    words.push_back(prefix + flag);
+    if (co_await is_understood(words)) co_return;
+    words.pop_back();
+  }
+  throw Error(ErrorCode::kFailed,
+              "the installed etcd refuses its flags, so this member and its disk stay as they are: install a "
+              "release from 3.4.23 to 3.7. The command was: {} --{}",
+              fmt::join(words, " "), flag);
+}
+
 // Unlike a Child, it dies with this process. Alone it would keep the member's port and disk.
-pid_t start_bound_child(CommandLine command, const Descriptor& output) {
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+pid_t start_bound_child(CommandLine command, const Environment& environment, const Descriptor& output) {
+  const ExecList arguments(std::move(command));
+  const ExecList variables(environment);
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) throw_errno("cannot run etcd");
@@ -68,12 +81,22 @@ pid_t start_bound_child(CommandLine command, const Descriptor& output) {
   dup2(output.number(), STDOUT_FILENO);
   dup2(output.number(), STDERR_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (getppid() == parent) execvp(arguments[0], arguments.data());
+  if (getppid() == parent) execvpe(*arguments.get(), arguments.get(), variables.get());
   kill(getpid(), SIGKILL);
   _exit(1);
 }
 
 }  // namespace
+
+Environment etcd_environment() {
+  Environment ours = own_environment();
+  Environment needed;
+  for (const char* name : {"PATH", "TZ", "NOTIFY_SOCKET", "ETCD_UNSUPPORTED_ARCH", "GOMAXPROCS"})
+    needed.insert(ours.extract(name));
+  // Each heartbeat wakes Go's idle threads, which then spin. Two carry what Varve asks of a member.
+  needed.emplace("GOMAXPROCS", "2");
+  return needed;
+}
 
 Task<CommandLine> prepare_etcd_program(const EtcdConfig& config) {
   const fs::path tls = config.data_dir / "tls";
@@ -100,17 +123,11 @@ Task<CommandLine> prepare_etcd_program(const EtcdConfig& config) {
                   side + "key-file=" + (tls / "member.pem").string()});
   }
   std::ranges::copy(revocation_flags(config), std::back_inserter(words));
-  // Before 3.6 etcd knows only the first spelling, and from 3.7 on only the second.
-  for (const char* prefix : {"--experimental-", "--"}) {
-    words.push_back(
-        fmt::format("{}watch-progress-notify-interval={}ms", prefix, Etcd::kWatchProgressEvery.count()));
-    if (co_await is_understood(words)) co_return words;
-    words.pop_back();
-  }
-  throw Error(ErrorCode::kFailed,
-              "the installed etcd refuses its flags, so this member and its disk stay as they are: install a "
-              "release from 3.4.23 to 3.7. The command was: {}",
-              fmt::join(words, " "));
+  co_await add_once_experimental(
+      words, fmt::format("watch-progress-notify-interval={}ms", Etcd::kWatchProgressEvery.count()));
+  // A machine may send from any of its addresses. It is the certificate that admits a caller.
+  co_await add_once_experimental(words, "peer-skip-client-san-verification");
+  co_return words;
 }
 
 // etcd tells its supervisor that it is ready once it has applied an entry of its own, and so all before it.
@@ -118,9 +135,10 @@ Task<bool> try_etcd(CommandLine command, fs::path log) {
   using Datagrams = boost::asio::local::datagram_protocol;
   const std::string name = fmt::format("varve-etcd-{:016x}", runtime().random());
   Datagrams::socket ready(EventLoop::current().context(), Datagrams::endpoint('\0' + name));
-  command.insert(command.begin(), {"env", "NOTIFY_SOCKET=@" + name});
+  Environment environment = etcd_environment();
+  environment["NOTIFY_SOCKET"] = "@" + name;
   command.push_back("--listen-client-urls=" + url_of("127.0.0.1:0"));
-  const pid_t etcd = start_bound_child(std::move(command), Descriptor(log, O_WRONLY | O_CREAT | O_TRUNC));
+  const pid_t etcd = start_bound_child(std::move(command), environment, Descriptor(log, O_WRONLY | O_CREAT | O_TRUNC));
   int status = 0;
   for (const Instant end = now() + kLongestTrial; ready.available() == 0 && now() < end;) {
     if (waitpid(etcd, &status, WNOHANG) == etcd) {

@@ -1,12 +1,16 @@
 // The etcd program of one member: its command line, and a trial of it on the member's disk.
 #pragma once
 
+#include "base/runtime/environment.h"
 #include "base/runtime/task.h"
 #include "config/config.h"
 
 namespace varve {
 
 using CommandLine = std::vector<std::string>;
+
+// etcd takes settings and a proxy from its environment, so it gets almost none of ours.
+Environment etcd_environment();
 
 // All but the name, the addresses for clients, and how to join. Writes the files that it names. Throws if the
 // installed etcd does not take these flags.
