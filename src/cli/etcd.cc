@@ -10,6 +10,7 @@
 #include "base/io/kept_program.h"
 #include "base/runtime/child.h"
 #include "cli/command.h"
+#include "node/etcd/conference.h"
 #include "node/etcd/member.h"
 #include "node/etcd/revoked.h"
 
@@ -53,7 +54,7 @@ Task<> accompany(const EtcdConfig& config, pid_t member) {
   spdlog::set_level(spdlog::level::err);  // The member says itself when etcd has no quorum.
   if (getppid() != member) co_return;
   Etcd etcd(etcd_options(config));
-  co_await race(remember_members(config, etcd), keep_revocation_list(config, etcd));
+  co_await race(race(remember_members(config, etcd), tell_waiting_members(config, etcd)), race(become_voter(config, etcd), keep_revocation_list(config, etcd)));
 }
 
 Task<> run(Invocation& invocation, const Options& options) {

@@ -108,13 +108,14 @@ Task<> add(Invocation& invocation, const Options& options) {
 }
 
 // One that is down may go even from three, since its successor could not join otherwise.
-Task<> require_spare(Etcd& etcd, const MemberList& list, const Address& leaving) {
+Task<> require_spare(Etcd& etcd, const MemberList& list, const ListedMember& member) {
+  const Address& leaving = member.endpoint;
   std::vector<Address> silent = co_await etcd.silent_members();
   const bool is_down = std::erase(silent, leaving) > 0;
   const size_t left = list.voters().size() - 1;
   if (left < kLeastMembers && !is_down)
     throw Error(ErrorCode::kFailed, "etcd needs three members: first add another, with `varve etcd add`");
-  if (left < 2 || left - silent.size() < majority_of(left))
+  if (left < 2 || left - silent.size() < majority_of(co_await count_others_in_raft(etcd, member.peer)))
     throw Error(ErrorCode::kFailed, "that would leave etcd no majority: first start or remove {}",
                 silent.empty() ? leaving : silent.front());
 }
@@ -144,7 +145,7 @@ Task<> remove(Invocation& invocation, const Options& options) {
   const auto leaving = std::ranges::find(members, endpoint, &ListedMember::endpoint);
   if (leaving == members.end())
     throw Error(ErrorCode::kNotFound, "etcd has no member at {}: see `varve etcd list`", endpoint);
-  if (leaving->state == State::kVoting) co_await require_spare(etcd, list.value, endpoint);
+  if (leaving->state == State::kVoting) co_await require_spare(etcd, list.value, *leaving);
   // First, or its supervisor would start it again, and it would join as a new member.
   leaving->state = State::kLeaving;
   co_await store_members(etcd, list);

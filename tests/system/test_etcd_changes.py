@@ -160,3 +160,17 @@ def test_nodes_trust_no_etcd_that_removed_members_found_anew(lab):
         lab.start_together(*nodes)  # Their configs name only the founders.
         create_group_soon(lab, "h")
         assert [group["name"] for group in lab.json("status")["groups"]] == ["g", "h"]
+
+
+def test_a_member_that_has_lost_its_disk_hears_where_the_others_have_moved(lab):
+    cluster = lab.root / "cluster.toml"
+    with ExitStack() as stack:
+        for member in lab.processes("etcd")[1:]:
+            add_member(lab, cluster, stack)
+            lab.stopped.add(member["name"])
+            lab.varve("etcd", "remove", member["address"], config=cluster)
+        add_member(lab, cluster, stack)  # One of four is no voter while it joins anew.
+        lab.kill("etcd1")
+        shutil.rmtree(lab.data_dir("etcd1"))
+        lab.start_together("etcd1")
+        wait_until(lambda: list(states(lab, cluster).values()) == ["up"] * 4, "it to join")

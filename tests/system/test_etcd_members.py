@@ -3,9 +3,13 @@
 import os
 import shutil
 import signal
+import ssl
+import tomllib
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
+from pathlib import Path
 
 import pytest
 
@@ -209,6 +213,22 @@ def test_an_etcd_that_refuses_a_flag_is_found_out_before_anything_is_changed(lab
     refuse("--experimental-")
     lab.start("etcd1", env=env)
     assert identity(lab, "etcd1") == before
+
+
+def test_etcd_heeds_neither_the_environment_nor_the_address_that_a_peer_sends_from(lab):
+    lab.kill("etcd1")
+    lab.start("etcd1", env=lab.env | {"no_proxy": "*", "ETCD_NAME": "another"})
+    identity(lab, "etcd1")
+    member = lab.process("etcd1")
+    assert "proxy" not in Path(f"/proc/{member['pid']}/environ").read_text()
+
+    tls = lab.data_dir("etcd2") / "tls"
+    context = ssl.create_default_context(cafile=tls / "ca.pem")
+    context.load_cert_chain(tls / "member.pem")
+    raft = tomllib.loads(Path(member["config"]).read_text())["etcd"]["member"]
+    with closing(HTTPSConnection(raft, source_address=("127.0.0.2", 0), context=context)) as peer:
+        peer.request("GET", "/members")
+        assert peer.getresponse().status == 200
 
 
 def test_each_member_in_turn_loses_its_disk(lab):

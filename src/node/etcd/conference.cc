@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <nlohmann/json.hpp>
 
 #include "base/runtime/event_loop.h"
 #include "clients/net/address_book.h"
@@ -12,34 +13,47 @@ namespace {
 
 using State = EtcdPeerView::State;
 
+constexpr Duration kPatience = 2s;
+constexpr Duration kTellEvery = 3s;
+
 struct CompareDisksRequest {
   static constexpr std::string_view kMethod = "etcd.compare_disks";
   using Reply = MemberDisk;
   MemberDisk disk;
 };
 
-}  // namespace
-
-Task<PortState> knock_at(Address address) {
-  using boost::asio::ip::tcp;
-  const IpAddresses numbers = co_await look_up(host_of(address));
-  if (numbers.empty()) co_return PortState::kSilent;
+Task<PortState> knock_once(boost::asio::ip::tcp::endpoint place) {
   const Promise<PortState> state;
   const auto timer = runtime().at(now() + 1s, [state] { state.set(PortState::kSilent); });
-  tcp::socket socket(EventLoop::current().context());
-  socket.async_connect({numbers.front(), static_cast<uint16_t>(std::stoi(port_of(address)))},
-                       [state](auto error) {
-                         if (error == boost::asio::error::connection_refused) state.set(PortState::kClosed);
-                         state.set(error ? PortState::kSilent : PortState::kOpen);
-                       });
+  boost::asio::ip::tcp::socket socket(EventLoop::current().context());
+  socket.async_connect(place, [state](auto error) {
+    if (error == boost::asio::error::connection_refused) state.set(PortState::kClosed);
+    state.set(error ? PortState::kSilent : PortState::kOpen);
+  });
   co_return co_await state.get();
+}
+
+}  // namespace
+
+// A member that goes by a name listens at all of its addresses, so the first that answers speaks for all.
+Task<PortState> knock_at(Address address) {
+  const IpAddresses numbers = co_await look_up(host_of(address));
+  const auto port = static_cast<uint16_t>(std::stoi(port_of(address)));
+  for (const auto& number : numbers) {
+    if (const PortState state = co_await knock_once({number, port}); state != PortState::kSilent)
+      co_return state;
+  }
+  co_return PortState::kSilent;
 }
 
 Conference::Conference(const EtcdConfig& config, MemberDisk own)
     : own_(std::move(own)),
       consent_(config.data_dir / "start-without-missing"),
-      network_(config.credentials) {
+      network_(config.credentials),
+      http_({config.credentials.authority, config.credentials.certificate, config.credentials.key}) {
   std::filesystem::remove(consent_);  // It was meant for an earlier start.
+  for (size_t member = 0; member < listed_.size(); ++member)
+    members_[member].is_voter = listed_[member].state == ListedMember::State::kVoting;
   hear(own_);
   server_.handle<CompareDisksRequest>({Role::kNode},
                                       [this](Identity, CompareDisksRequest request) -> Task<MemberDisk> {
@@ -47,8 +61,8 @@ Conference::Conference(const EtcdConfig& config, MemberDisk own)
                                         co_return own_;
                                       });
   server_.start(network_.listen(listen_address(own_.peer)));
-  for (size_t member = 0; member < voters_.size(); ++member) {
-    if (voters_[member].peer != own_.peer)
+  for (size_t member = 0; member < listed_.size(); ++member) {
+    if (listed_[member].peer != own_.peer)
       tasks_.spawn(repeat("looking at etcd", 50ms, [this, member] { return look_at(member); }));
   }
 }
@@ -56,7 +70,7 @@ Conference::Conference(const EtcdConfig& config, MemberDisk own)
 Task<EtcdMove> Conference::await_move() {
   const size_t self = index_of(own_.peer);
   for (bool has_explained = false; own_.list.version == list_version_; co_await sleep_for(20ms)) {
-    if (self == voters_.size()) continue;
+    if (self == listed_.size()) continue;
     const EtcdMove move = choose_etcd_move(members_, self, now() - changed_at_);
     if (move == EtcdMove::kWait) continue;
     if (move != EtcdMove::kWaitForOperator) co_return move;
@@ -77,25 +91,63 @@ void Conference::see(size_t member, EtcdPeerView view) {
 void Conference::hear(const MemberDisk& disk) {
   if (disk.list.version > own_.list.version) own_.list = disk.list;
   const size_t member = index_of(disk.peer);
-  if (member == voters_.size()) return;
-  if (member == 0) founding_token_ = disk.founding_token;
-  see(member, {State::kWaiting, disk.log, disk.ballot, disk.log.empty(), true});
+  if (member == listed_.size()) return;
+  if (std::ranges::none_of(std::span(members_).first(member), &EtcdPeerView::is_voter) && members_[member].is_voter)
+    founding_token_ = disk.founding_token;
+  see(member, {State::kWaiting, disk.log, disk.ballot, disk.log.empty(), true, members_[member].is_voter});
 }
 
 size_t Conference::index_of(const Address& peer) const {
-  return std::ranges::find(voters_, peer, &ListedMember::peer) - voters_.begin();
+  return std::ranges::find(listed_, peer, &ListedMember::peer) - listed_.begin();
 }
 
 Task<> Conference::look_at(size_t member) {
-  const bool running = co_await knock_at(voters_[member].endpoint) == PortState::kOpen;
+  const bool running = co_await knock_at(listed_[member].endpoint) == PortState::kOpen;
   try {
-    if (!running) co_return hear(co_await rpc_.call(voters_[member].peer, CompareDisksRequest{own_}, 2s));
+    if (!running) co_return hear(co_await rpc_.call(listed_[member].peer, CompareDisksRequest{own_}, kPatience));
   } catch (const Error& error) {
-    spdlog::debug("{}: {}", voters_[member].peer, error.what());
+    spdlog::debug("{}: {}", listed_[member].peer, error.what());
   }
+  std::set<size_t> in_raft;
+  if (running && !std::ranges::all_of(members_, &EtcdPeerView::is_voter)) in_raft = co_await ask_raft(member);
   EtcdPeerView view = members_[member];
+  view.in_raft = std::move(in_raft);
   view.state = running ? State::kRunning : State::kSilent;
   see(member, view);
+}
+
+// On its port for Raft, etcd answers this without a quorum. Empty if it does not.
+Task<std::set<size_t>> Conference::ask_raft(size_t member) {
+  const HttpResponse reply =
+      co_await http_.send({.url = url_of(listed_[member].peer) + "/members", .stall = kPatience});
+  std::set<size_t> in_raft;
+  try {
+    for (const auto& entry : nlohmann::json::parse(reply.body.text())) {
+      const auto url = entry.at("peerURLs").at(0).get<std::string>();
+      in_raft.insert(index_of(url.substr(url.rfind('/') + 1)));
+    }
+  } catch (const nlohmann::json::exception& error) {
+    spdlog::debug("{}: {} {}", listed_[member].peer, reply.problem, error.what());
+  }
+  co_return in_raft;
+}
+
+Task<> tell_waiting_members(const EtcdConfig& config, Kv& etcd) {
+  Mirror<MemberList> mirror(etcd, MemberList::kKey);
+  TlsNetwork network(config.credentials);
+  for (;; co_await sleep_for(kTellEvery)) {
+    const MemberList* list = mirror.find("");
+    if (list == nullptr || !mirror.is_following()) continue;
+    const CompareDisksRequest news{{.list = *list}};
+    for (const ListedMember& member : news.disk.list.members) {
+      try {
+        if (co_await knock_at(member.endpoint) != PortState::kOpen)
+          co_await RpcClient(network).call(member.peer, news, kPatience);
+      } catch (const Error& error) {
+        spdlog::debug("{}: {}", member.peer, error.what());
+      }
+    }
+  }
 }
 
 }  // namespace varve

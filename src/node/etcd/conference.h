@@ -1,6 +1,7 @@
 // Members that wait to start tell each other about their disks, on the ports that etcd will use for Raft.
 #pragma once
 
+#include "clients/net/http.h"
 #include "clients/net/rpc.h"
 #include "clients/net/tls_network.h"
 #include "node/etcd/member_list.h"
@@ -31,7 +32,7 @@ class Conference {
 
   const MemberList& newest_list() const { return own_.list; }
 
-  // That of the first member, on which all founders agree.
+  // That of the first voter, on which all founders agree.
   const std::string& founding_token() const { return founding_token_; }
 
  private:
@@ -39,18 +40,24 @@ class Conference {
   void hear(const MemberDisk& disk);
   size_t index_of(const Address& peer) const;
   Task<> look_at(size_t member);
+  Task<std::set<size_t>> ask_raft(size_t member);
 
   MemberDisk own_;
   std::filesystem::path consent_;  // An operator makes this file.
   uint64_t list_version_ = own_.list.version;
-  std::vector<ListedMember> voters_ = own_.list.voters();
-  std::vector<EtcdPeerView> members_{voters_.size()};
+  std::vector<ListedMember> listed_ = own_.list.members;
+  std::vector<EtcdPeerView> members_{listed_.size()};
   std::string founding_token_;
   Instant changed_at_ = now();
   TlsNetwork network_;
+  HttpClient http_;
   RpcClient rpc_{network_};
   RpcServer server_;
   Scope tasks_;
 };
+
+// Tells the members that wait who the members are. One that has lost its disk knows only those of its config,
+// which may all have been removed. It runs for ever, beside a member.
+Task<> tell_waiting_members(const EtcdConfig& config, Kv& etcd);
 
 }  // namespace varve

@@ -10,6 +10,7 @@ namespace varve {
 namespace {
 
 namespace fs = std::filesystem;
+using State = ListedMember::State;
 
 // What a member says of a disk that etcd cannot run on. It is not empty, so nobody founds a new etcd over it.
 constexpr RaftDisk kStalestDisk{.log = {.index = 1}};
@@ -62,11 +63,15 @@ class Preparation {
   }
 
  private:
-  const ListedMember& own_entry() const {
-    const ListedMember* own = list_.find(config_.member);
-    if (own != nullptr && own->state != ListedMember::State::kLeaving) return *own;
+  [[noreturn]] void throw_no_member() const {
     throw Error(ErrorCode::kUsage, "{} is no member of etcd: disable this service, or run `varve etcd add`",
                 config_.member);
+  }
+
+  const ListedMember& own_entry() const {
+    const ListedMember* own = list_.find(config_.member);
+    if (own == nullptr) throw_no_member();
+    return *own;
   }
 
   CommandLine command(const CommandLine& how_to_join = {"--initial-cluster-state=existing"}) const {
@@ -127,9 +132,13 @@ class Preparation {
   }
 
   Task<CommandLine> come_back(Etcd& others, RaftDisk disk) {
-    Versioned<MemberList> listed = co_await follow_members(others, config_);
+    const Versioned<MemberList> listed = co_await follow_members(others, config_);
     list_ = listed.value;
-    if (own_entry().state == ListedMember::State::kInvited) co_await accept_invitation(others, listed);
+    if (own_entry().state == State::kLeaving) throw_no_member();
+    if (own_entry().state == State::kInvited) {
+      co_await require_room_for_one(others);
+      co_return co_await join_as_new(others, listed);
+    }
     EtcdReturn move = EtcdReturn::kWait;
     for (const Instant began = now(); move == EtcdReturn::kWait;) {
       move = choose_etcd_return(co_await look(others, disk), now() - began);
@@ -139,7 +148,7 @@ class Preparation {
       spdlog::info("the other members hold all that this one may have forgotten: starting on its disk");
       if (co_await passes_trial()) co_return command();
     }
-    co_return co_await join_as_new(others);
+    co_return co_await join_as_new(others, listed);
   }
 
   Task<ReturnFacts> look(Etcd& others, const RaftDisk& disk) {
@@ -156,18 +165,22 @@ class Preparation {
   }
 
   // A member counts towards the majority from the moment that it is added, so the others must make one alone.
-  Task<> accept_invitation(Etcd& others, Versioned<MemberList>& listed) {
+  Task<> require_room_for_one(Etcd& others) {
     const size_t voters = list_.voters().size();
     const std::vector<Address> silent = co_await others.silent_members();
-    if (voters - silent.size() < majority_of(voters + 1)) {
+    if (voters - silent.size() < majority_of(co_await count_others_in_raft(others, config_.member) + 1)) {
       throw Error(ErrorCode::kUnavailable, "first start or remove the member at {}", fmt::join(silent, ", "));
     }
-    listed.value.set_state(config_.member, ListedMember::State::kVoting);
-    co_await store_members(others, listed);
-    list_ = listed.value;
   }
 
-  Task<CommandLine> join_as_new(Etcd& others) {
+  Task<CommandLine> join_as_new(Etcd& others, Versioned<MemberList> listed) {
+    // For a moment Raft does not have this member. An even number of others are safe even if they count on it,
+    // since one old disk cannot leave a majority of them unaware of a commit.
+    if (own_entry().state == State::kInvited || list_.voters().size() % 2 == 0) {
+      listed.value.set_state(config_.member, State::kInvited);
+      co_await store_members(others, listed);  // That fails if a removal has begun.
+      note_members(config_, list_ = listed.value);  // A power cut may keep the others from noting it.
+    }
     spdlog::info("the other members have a quorum: joining as a new member");
     co_await remove_from_raft(others, config_.member);
     std::vector<std::string> members;
@@ -197,6 +210,24 @@ Task<CommandLine> prepare_etcd_member(EtcdConfig config) {
   fs::permissions(config.data_dir, fs::perms::owner_all);
   Preparation preparation(config, co_await prepare_etcd_program(config));
   co_return co_await preparation.run();
+}
+
+Task<> become_voter(const EtcdConfig& config, Etcd& etcd) {
+  Mirror<MemberList> mirror(etcd, MemberList::kKey);
+  const auto invitation = [&](const MemberList* list) -> std::optional<ListedMember> {
+    const ListedMember* own = list == nullptr ? nullptr : list->find(config.member);
+    return own != nullptr && own->state == State::kInvited ? std::optional(*own) : std::nullopt;
+  };
+  co_await repeat("becoming a voter", 100ms, [&]() -> Task<> {
+    while (!invitation(mirror.find(""))) co_await mirror.changed().wait();
+    auto listed = co_await load<MemberList>(etcd, MemberList::kKey);
+    const std::optional<ListedMember> own = invitation(&listed.value);
+    if (!own || co_await knock_at(own->endpoint) != PortState::kOpen) co_return;
+    const std::vector<EtcdMember> raft = co_await etcd.members();
+    if (std::ranges::count(raft, std::vector{url_of(own->peer)}, &EtcdMember::peer_urls) == 0) co_return;
+    listed.value.set_state(own->peer, State::kVoting);
+    co_await store_members(etcd, listed);
+  });
 }
 
 }  // namespace varve

@@ -60,6 +60,11 @@ Task<> store_members(Etcd& etcd, Versioned<MemberList>& list) {
   list.revision = *revision;
 }
 
+Task<size_t> count_others_in_raft(Etcd& etcd, Address peer) {
+  const std::vector<EtcdMember> raft = co_await etcd.members();
+  co_return raft.size() - std::ranges::count(raft, std::vector{url_of(peer)}, &EtcdMember::peer_urls);
+}
+
 Task<> remove_from_raft(Etcd& etcd, Address peer) {
   for (const EtcdMember& member : co_await etcd.members()) {
     if (std::ranges::count(member.peer_urls, url_of(peer)) > 0) co_await etcd.remove_member(member.id);
@@ -75,6 +80,10 @@ MemberList remembered_members(const EtcdConfig& config) {
   return configured_members(config);
 }
 
+void note_members(const EtcdConfig& config, const MemberList& list) {
+  write_private_file(copy_file(config), encode(list).text());
+}
+
 Task<> remember_members(const EtcdConfig& config, Etcd& etcd) {
   etcd.use_endpoints(remembered_members(config).endpoints());
   Mirror<MemberList> mirror(etcd, MemberList::kKey);
@@ -83,7 +92,7 @@ Task<> remember_members(const EtcdConfig& config, Etcd& etcd) {
     if (list == nullptr) continue;
     etcd.use_endpoints(list->endpoints());
     try {
-      write_private_file(copy_file(config), encode(*list).text());
+      note_members(config, *list);
     } catch (const Error& error) {
       spdlog::error("cannot note who the members are: {}", error.what());
     }

@@ -9,7 +9,8 @@
 namespace varve {
 
 struct ListedMember {
-  // One that is invited takes its place when it first starts. One that is leaving may not start again.
+  // One that is invited takes its place when it starts. One that is leaving starts only to make a quorum.
+  // Raft may or may not have either.
   enum class State : uint8_t { kVoting, kInvited, kLeaving };
   Address endpoint;  // For clients.
   Address peer;      // For Raft.
@@ -43,11 +44,14 @@ Task<Versioned<MemberList>> follow_members(Etcd& etcd, const EtcdConfig& config)
 // Throws kUnavailable if someone else has changed the list since it was read.
 Task<> store_members(Etcd& etcd, Versioned<MemberList>& list);
 
+Task<size_t> count_others_in_raft(Etcd& etcd, Address peer);
+
 // Takes the member at `peer` out of Raft, if it is there.
 Task<> remove_from_raft(Etcd& etcd, Address peer);
 
 // The copy on a member's disk, or else the config's.
 MemberList remembered_members(const EtcdConfig& config);
+void note_members(const EtcdConfig& config, const MemberList& list);
 
 // Keeps that copy, and has the client follow it. It runs for ever, beside the member.
 Task<> remember_members(const EtcdConfig& config, Etcd& etcd);

@@ -9,8 +9,13 @@
 // only while another, which knows no more than it, stays out. A majority knew of each commit and each
 // election, and one disk may have forgotten it. So those that do not know make a majority only all together,
 // and the stalest of them never starts before the barrier. models/etcd_start.pml checks both rules.
+//
+// The one that stays out must have a vote. Varve's list cannot change in one step with Raft's, so it names as
+// voters only those that Raft surely has. One that is invited or leaving counts only on the word of the
+// voters that run.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/util/time.h"
@@ -37,6 +42,8 @@ struct EtcdPeerView {
   RaftBallot ballot;
   bool seen_empty = false;    // It has said that its disk is empty, since we began to wait.
   bool seen_waiting = false;  // At any time since then.
+  bool is_voter = true;       // Otherwise it is invited or leaving.
+  std::set<size_t> in_raft;   // While it is running: the members that it counts, by their place in the list.
   bool operator==(const EtcdPeerView&) const = default;
 };
 

@@ -44,6 +44,28 @@ TEST(EtcdRule, ADiskThatHasNotCaughtUpNeverVotesBesideAPossibleRival) {
   EXPECT_EQ(choose_etcd_return(facts, 6s), kJoinAsNew);
 }
 
+EtcdPeerView unsure(EtcdPeerView member) {
+  member.is_voter = false;
+  return member;
+}
+
+const EtcdPeerView kCountsThree{.state = State::kRunning, .in_raft = {0, 1, 2}};
+const EtcdPeerView kCountsFour{.state = State::kRunning, .in_raft = {0, 1, 2, 3}};
+
+TEST(EtcdRule, AMemberThatRaftMayLackIsNeverTheOneThatStaysOut) {
+  EXPECT_EQ(moves({kSilent, waiting(2, 11), waiting(2, 10), unsure(kEmpty)}, 6s), "-ROW");
+  EXPECT_EQ(moves({kSilent, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
+  EXPECT_EQ(moves({kCountsThree, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
+  EXPECT_EQ(moves({kCountsFour, waiting(2, 11), waiting(2, 10), unsure(kEmpty)}, 6s), "-ROW");
+}
+
+TEST(EtcdRule, AMemberThatTheRunningOnesCountHelpsToMakeTheirQuorum) {
+  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(kEmpty)}), "--WW");
+  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--RW");
+  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--OR");
+  EXPECT_EQ(moves({kCountsThree, kCountsFour, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--OW");
+}
+
 TEST(EtcdRule, OfFiveMembersTheThreeFreshestStart) {
   const EtcdPeerView old = waiting(2, 10);
   const EtcdPeerView fresh = waiting(3, 51);
