@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
+#include <unistd.h>
 
 #include "base/io/kept_program.h"
 #include "base/io/local_disk.h"
@@ -10,6 +11,7 @@
 #include "base/util/defer.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
+#include "cli/witness.h"
 #include "node/admin/disk_room.h"
 #include "node/admin/upgrade_desk.h"
 #include "node/etcd/member.h"
@@ -70,8 +72,10 @@ Task<> serve(Invocation& invocation) {
   const NodeInfo info{self.name, config.node.address, config.node.zone, false, VARVE_VERSION};
   const Address listen =
       config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen;
-  if (has_kept_program(config.node.data_dir) && co_await does_another_node_wait(etcd, network, self.name))
+  if (has_kept_program(config.node.data_dir) && co_await does_another_node_wait(etcd, network, self.name)) {
+    const Child witness = start_witness({"prepare", std::to_string(::getpid())});
     run_kept_program(config.node.data_dir);
+  }
   co_await wait_for_upgrade(etcd, network, info, listen, [&] {
     starting.cancel();
     sd_notify(0, "READY=1");

@@ -4,7 +4,9 @@
 #include "base/io/kept_program.h"
 #include "cli/command.h"
 #include "cli/releases.h"
-#include "node/admin/upgrade_steps.h"
+#include "cli/witness.h"
+#include "node/admin/cluster_protocol.h"
+#include "node/admin/upgrade_readiness.h"
 #include "node/etcd/member_list.h"
 
 namespace varve::cli {
@@ -57,7 +59,7 @@ Task<> cancel(Invocation& invocation, const Options& options) {
   const UpgradeReport report = co_await advance(invocation.cluster(), options);
   if (report.is_switched)
     throw Error(ErrorCode::kFailed, "the cluster runs {} already, and there is no way back", report.release);
-  invocation.print(describe(report), "Every group has its own policy again.");
+  invocation.print(describe(report), "Every group has its own policy again. Another upgrade needs each node reloaded anew.");
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
@@ -108,14 +110,29 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
 }
 
+Task<> leave_witness(Etcd& etcd, NodeName name) {
+  const std::string earlier = co_await last_witness(etcd, name);
+  Child witness = start_witness();
+  for (const Instant deadline = now() + kPatience;; co_await sleep_for(20ms)) {
+    const bool is_over = witness.poll() || now() > deadline;
+    if (co_await last_witness(etcd, name) != earlier) co_return witness.leave_running();
+    if (is_over) throw Error(ErrorCode::kFailed, "the process that tells `varve upgrade` of this node did not start");
+  }
+}
+
 Task<> prepare(Invocation& invocation, const pid_t& running) {
   require_node(invocation.config());
   const NodeName name = invocation.identity().name;
   Etcd etcd(etcd_options(invocation.config().etcd));
+  const HeldProcess node(running);
+  if (own_environment().contains(kWitnessVariable)) {
+    co_return co_await witness_install(etcd, name, VARVE_VERSION,
+                                       [&] { return !node.has_ended() && is_still_installed(); });
+  }
   const bool is_switched = (co_await load_protocol(etcd)).is_switched();
   if (!is_switched) {
-    keep_program(HeldProcess(running), invocation.config().node.data_dir);
-    co_await note_installed(etcd, name, VARVE_VERSION);
+    keep_program(node, invocation.config().node.data_dir);
+    co_await leave_witness(etcd, name);
   }
   invocation.print(
       {{"name", name}, {"release", VARVE_VERSION}, {"switched", is_switched}},
@@ -129,7 +146,7 @@ const Registration kUpgrade([](CLI::App& varve) {
   command.add_option("--without", options.without, "Do not wait for this node or host, which is down")
       ->type_name("NAME");
   add_duration(command, "--timeout", options.timeout, "Then say what is left to do, and exit with 3");
-  command.add_flag("--cancel", options.cancel, "Give the `gap` groups their policy back, and switch nothing");
+  command.add_flag("--cancel", options.cancel, "Give the `gap` groups their policy back, and forget the nodes' reloads");
   command.add_flag("-y,--yes", options.yes, "Leave those out without asking");
   add_examples(command, {"varve upgrade", "varve upgrade --without db7", "varve upgrade --cancel"});
   auto [preparing, running] =

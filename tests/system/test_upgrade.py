@@ -105,15 +105,15 @@ class Site:
         wait_until(lambda: "reload varve-node" in command.log.read_text(), "the command to say what is left")
         return command
 
-    def reload_node(self, name):
-        self.installed[name] = VARVE
+    def reload_node(self, name, program=VARVE):
+        self.installed[name] = program
         pid = self.nodes[name].pid if name in self.nodes else self.lab.process(name)["pid"]
-        run(VARVE, "node", "prepare", pid, env=self.lab.env_with(self.config_of(name)))
+        run(program, "node", "prepare", pid, env=self.lab.env_with(self.config_of(name)))
 
-    def reload_host(self, name, wait=True):
+    def reload_host(self, name, wait=True, program=VARVE):
         host = self.hosts[name]
         log = self.lab.fresh_path(f"{name}-new").with_suffix(".log")
-        standby = Background(VARVE, *host.command[1:], "--replace", "--json", log=log, **host.options)
+        standby = Background(program, *host.command[1:], "--replace", "--json", log=log, **host.options)
         self.standbys[name] = self.stack.enter_context(standby)
         if wait:
             wait_until(lambda: '"exports":' in log.read_text(), f"the reload of {name}")
@@ -269,8 +269,30 @@ def test_the_switch_waits_for_what_was_missed_and_can_be_cancelled(site, missed)
     assert lab.group("gap")["policy"]["on_overload"] == "gap"
 
     site.mark("midst", "slow", "gap")
-    (site.reload_node if missed in site.installed else site.reload_host)(missed)
+    assert set(site.left_to_do()) == {missed, "node2", "node3"}
+    site.reload_all(but=set(site.hosts) - {missed})
     site.finish(site.start_upgrade())
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+def test_a_reload_counts_only_until_its_package_is_taken_back_or_another_follows(site):
+    load, program = start_load(site), site.lab.dir / "varve"
+    command = site.begin()
+    program.symlink_to(VARVE)
+    site.reload_node("node2", program)
+    site.reload_host("a", program=program)
+    wait_until(lambda: set(site.left_to_do()) == {"node3", "b"}, "those two to be ready")
+    program.unlink()
+    program.symlink_to(OLD)
+    assert site.standbys["a"].process.wait(60) == 1
+    site.reload_all(but=["node2", "a"])
+    earlier = site.standbys["b"]
+    site.reload_host("b")
+    assert earlier.process.wait(60) == 1
+    wait_until(lambda: set(site.left_to_do()) == {"node2", "a"}, "those two to be waited for")
+    assert not site.releases()["switched"]
+    site.reload_all(but=["b"])
+    site.finish(command)
     site.assert_nothing_was_lost(load, "slow", "gap")
 
 

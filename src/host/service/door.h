@@ -13,6 +13,9 @@ namespace varve::service {
 Task<std::shared_ptr<Descriptor>> open_door(Disk& state, std::filesystem::path directory,
                                             const char* file = "door");
 
+// For a process that does not have the directory's lock.
+Task<std::shared_ptr<Descriptor>> open_door_unlocked(std::filesystem::path directory, const char* file);
+
 // Nothing if no splitter listens. Throws kDenied for another user's.
 std::unique_ptr<LocalLink> knock(const std::filesystem::path& directory, const char* file = "door");
 

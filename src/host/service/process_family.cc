@@ -57,7 +57,7 @@ HeldProcess hold_member(pid_t id, const std::vector<pid_t>& family) {
 }
 
 // It shares the memory of a process with other threads, so it makes only system calls. Signals are blocked.
-[[noreturn]] void become_leader(char* const* words, int input) {
+[[noreturn]] void become_leader(char* const* words, char* const* variables, int input) {
   constexpr std::array<uint64_t, 4> kDefaultAction{};
   constexpr uint64_t kNoSignals = 0;
   for (int signal = 1; signal < NSIG; ++signal)
@@ -66,7 +66,7 @@ HeldProcess hold_member(pid_t id, const std::vector<pid_t>& family) {
       ::dup2(STDERR_FILENO, STDOUT_FILENO) >= 0) {
     ::closefrom(STDERR_FILENO + 1);
     ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kNoSignals, nullptr, sizeof kNoSignals);
-    ::execv(words[0], words);
+    ::execve(words[0], words, variables);
   }
   ::_exit(127);
 }
@@ -74,15 +74,15 @@ HeldProcess hold_member(pid_t id, const std::vector<pid_t>& family) {
 }  // namespace
 
 // posix_spawn() cannot make a subreaper, and fork() would copy the tables of all our buffers.
-pid_t start_family(std::vector<std::string> words, int input) {
-  std::vector<char*> pointers(words.size() + 1);
-  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+pid_t start_family(std::vector<std::string> words, const Environment& environment, int input) {
+  const ExecList arguments(std::move(words));
+  const ExecList variables(environment);
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
   const pid_t leader = ::vfork();  // NOLINT(bugprone-unsafe-functions)
-  if (leader == 0) become_leader(pointers.data(), input);
+  if (leader == 0) become_leader(arguments.get(), variables.get(), input);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (leader < 0) throw_errno("cannot run " + words.front());
   return leader;

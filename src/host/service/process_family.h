@@ -7,12 +7,13 @@
 #include <vector>
 
 #include "base/io/held_process.h"
+#include "base/runtime/environment.h"
 
 namespace varve::service {
 
 // Runs `words` as the leader of a new session, and as a subreaper, so that no orphan leaves its family. It
 // has `input` to read or write as descriptor 0, and prints to our standard error.
-pid_t start_family(std::vector<std::string> words, int input);
+pid_t start_family(std::vector<std::string> words, const Environment& environment, int input);
 
 // This user's shells that lead a session, and have `word` among their arguments.
 std::vector<HeldProcess> find_families(const std::string& word);

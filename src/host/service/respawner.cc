@@ -20,7 +20,7 @@ Respawner::Respawner() {
   pipe_ = Descriptor::adopt(ends[1], "a pipe");
   std::vector<std::string> words = own_command_line();
   words.insert(words.begin(), {"/bin/sh", "-c", R"(read -r _; exec "$@")", "sh"});
-  shell_ = start_family(std::move(words), input->number());
+  shell_ = start_family(std::move(words), own_environment(), input->number());
   spdlog::info("if this splitter dies now, process {} takes its place", shell_);
 }
 

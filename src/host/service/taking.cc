@@ -11,6 +11,7 @@
 #include "base/io/kept_program.h"
 #include "base/runtime/background.h"
 #include "clients/net/protocol_version.h"
+#include "host/service/candidacy.h"
 #include "host/service/door.h"
 #include "host/service/handover.h"
 #include "host/service/respawner.h"
@@ -333,11 +334,14 @@ Task<bool> take_over_at_switch(Station& station, std::shared_ptr<LocalLink> link
   } catch (const Error& error) {
     spdlog::warn("a splitter that restarts before the switch will have to wait for it: {}", error.what());
   }
+  Candidacy candidacy(old);
+  co_await candidacy.displace_earlier(station.options.state);
   spdlog::info("the cluster runs an older release, so this splitter stands by for `varve upgrade`");
   station.options.on_standing_by();
   Standby standby(station.cluster, std::move(volumes), false);
   while (true) {
-    co_await standby.wait_for_order();
+    co_await race(standby.wait_for_order(), candidacy.watch());
+    candidacy.require_current();
     if (standby.is_switched() || !(link = knock(station.options.state))) co_return false;
     // Once it has said that it holds, the cluster may be switched whether it lives or not.
     const Respawner respawner;

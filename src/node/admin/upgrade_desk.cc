@@ -6,6 +6,7 @@
 #include "clients/net/protocol_version.h"
 #include "node/access/credential_list.h"
 #include "node/admin/membership.h"
+#include "node/admin/upgrade_readiness.h"
 #include "node/admin/upgrade_steps.h"
 #include "protocol/health.h"
 #include "protocol/log_messages.h"
@@ -61,6 +62,10 @@ class Desk {
   ~Desk() { server_.stop(); }
 
   Task<> run(Address listen, std::function<void()> on_waiting) {
+    Scope witnessing;  // This process goes on as the new node, whatever is installed.
+    witnessing.spawn(repeat("saying that this node is ready", kTimeToAnswer, [this] {
+      return witness_install(kv_, self_.name, self_.release, [] { return true; });
+    }));
     co_await credentials_.wait_until_loaded();
     server_.start(network_.listen(listen));
     on_waiting();
@@ -134,7 +139,7 @@ class Desk {
   Task<UpgradeReport> advance(UpgradeRequest request) {
     const auto turn = co_await turn_.acquire();
     if (request.cancels) {
-      co_await release_gap_groups(kv_);
+      co_await finish_upgrade(kv_);
       co_return co_await describe();
     }
     while (co_await hold_gap_groups(kv_)) co_await sleep_for(kTimeToHearPolicy);
@@ -163,12 +168,15 @@ class Desk {
       const Instant deadline = now() + order_.hold;
       co_await require_holding(std::move(awaited), deadline);
       // Meanwhile a host may have started an old splitter, or a new one may have died and left the clients to
-      // it.
-      awaited = (co_await with_timeout(deadline - now(), "reading etcd", survey(std::move(request.without))))
-                    .awaited;
+      // it. A node may have got its old package back.
+      UpgradeSurvey found =
+          co_await with_timeout(deadline - now(), "reading etcd", survey(std::move(request.without)));
+      for (const ProcessRelease& node : found.report.nodes) {
+        if (!node.to_do.empty()) throw Error(ErrorCode::kUnavailable, "{} is no longer ready", node.name);
+      }
       for (auto& [key, splitter] : splitters_) splitter.said.holds = false;
       ordered_.notify();
-      co_await require_holding(std::move(awaited), deadline);
+      co_await require_holding(std::move(found.awaited), deadline);
       if (now() > deadline) co_return Error(ErrorCode::kUnavailable, "it took too long");
       spdlog::info("switching the cluster to {}", self_.release);
       order_.is_switched = co_await try_to_switch(kv_, seen);
@@ -266,7 +274,6 @@ Task<> wait_for_upgrade(Kv& kv, Network& network, NodeInfo self, Address listen,
     must_wait = !(co_await load_protocol(kv)).nodes.empty();
     if (!must_wait) co_return true;
     co_await require_not_removed(kv, self.name);
-    co_await note_installed(kv, self.name, self.release);
     must_wait = !co_await settle_switch(kv);  // This node may have died in the midst of an attempt.
     co_return true;
   });

@@ -2,25 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include "clients/net/protocol_version.h"
 #include "node/admin/host_register.h"
+#include "node/admin/upgrade_readiness.h"
 #include "node/log/log_end.h"
 
 namespace varve {
 namespace {
 
-constexpr std::string_view kUpgradePrefix = "upgrade/";
-
 // Failovers follow each other while the nodes come back, and would use up a short `max_stall`.
 constexpr Duration kTimeToSettle = 5s;
 
-// The version keeps an old node that restarts from finishing the next release's upgrade.
-std::string installed_key(std::string_view node) {
-  return fmt::format("{}{}/nodes/{}", kUpgradePrefix, kProtocolVersion, node);
-}
-std::string held_key(std::string_view group) {
-  return fmt::format("{}{}/groups/{}", kUpgradePrefix, kProtocolVersion, group);
-}
+std::string held_key(const std::string& group) { return upgrade_key("groups/" + group); }
 
 struct Logs {
   VolumesByHost running;
@@ -104,11 +96,21 @@ Task<> list_leftovers(Kv& kv, UpgradeReport& report) {
   }
 }
 
-}  // namespace
-
-Task<> note_installed(Kv& kv, NodeName node, std::string release) {
-  co_await kv.commit({.changes = {{installed_key(node), encode(release)}}});
+Task<> release_gap_groups(Kv& kv) {
+  for (KvListing held; !(held = co_await kv.list(held_key(""))).entries.empty();) {
+    for (const KvEntry& entry : held.entries) {
+      const std::string key = group_key(entry.key.substr(held_key("").size()));
+      auto [group, revision] = co_await load<GroupInfo>(kv, key);
+      KvTransaction release{.expect = {{key, revision}, {entry.key, entry.revision}},
+                            .changes = {{entry.key, std::nullopt}}};
+      group.policy.on_overload = OverloadPolicy::kGap;
+      if (group.id == decode<GroupId>(entry.value)) release.changes.push_back({key, encode(group)});
+      co_await kv.commit(std::move(release));
+    }
+  }
 }
+
+}  // namespace
 
 Task<bool> hold_gap_groups(Kv& kv) {
   bool has_changed = false;
@@ -124,24 +126,9 @@ Task<bool> hold_gap_groups(Kv& kv) {
   co_return has_changed;
 }
 
-Task<> release_gap_groups(Kv& kv) {
-  for (KvListing held; !(held = co_await kv.list(held_key(""))).entries.empty();) {
-    for (const KvEntry& entry : held.entries) {
-      const std::string key = group_key(entry.key.substr(held_key("").size()));
-      auto [group, revision] = co_await load<GroupInfo>(kv, key);
-      KvTransaction release{.expect = {{key, revision}, {entry.key, entry.revision}},
-                            .changes = {{entry.key, std::nullopt}}};
-      group.policy.on_overload = OverloadPolicy::kGap;
-      if (group.id == decode<GroupId>(entry.value)) release.changes.push_back({key, encode(group)});
-      co_await kv.commit(std::move(release));
-    }
-  }
-}
-
 Task<> finish_upgrade(Kv& kv) {
+  co_await dismiss_witnesses(kv);
   co_await release_gap_groups(kv);
-  for (const KvEntry& entry : (co_await kv.list(installed_key(""))).entries)
-    co_await kv.commit({.changes = {{entry.key, std::nullopt}}});
 }
 
 Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost standing_by,
@@ -157,9 +144,14 @@ Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost st
   }
   waiting.insert(without.begin(), without.end());
   Logs logs = co_await load_logs(kv, unable_to_serve(cluster.nodes, waiting));
+  std::set<NodeName> needed;
+  for (const NodeInfo& node : cluster.nodes) {
+    if (!without.contains(node.name) || logs.holders.contains(node.name)) needed.insert(node.name);
+  }
+  const std::set<NodeName> ready = co_await ask_witnesses(kv, release, std::move(needed));
   for (const NodeInfo& node : cluster.nodes) {
     std::string& to_do = report.nodes.emplace_back(ProcessRelease{node.name, node.release}).to_do;
-    if ((co_await load<std::string>(kv, installed_key(node.name))).value == release) continue;
+    if (ready.contains(node.name)) continue;
     if (!without.contains(node.name)) {
       to_do = install_and(release, "reload varve-node");
     } else if (logs.holders.contains(node.name)) {

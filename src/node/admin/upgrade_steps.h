@@ -6,17 +6,11 @@
 
 namespace varve {
 
-// Notes that the node will run `release` when it next starts.
-Task<> note_installed(Kv& kv, NodeName node, std::string release);
-
 // Makes every `gap` group `slow`, so that no splitter goes on alone while the nodes restart. Returns whether
 // it changed any.
 Task<bool> hold_gap_groups(Kv& kv);
 
-// Gives those groups their policy back.
-Task<> release_gap_groups(Kv& kv);
-
-// The same, and forgets the nodes' notes.
+// Gives those groups their policy back, and forgets which nodes were ready. It also cancels an upgrade.
 Task<> finish_upgrade(Kv& kv);
 
 // By host, the volumes that an old splitter may be serving, or may begin to serve alone.

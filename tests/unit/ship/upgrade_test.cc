@@ -4,6 +4,7 @@
 #include "host/service/standby.h"
 #include "node/admin/membership.h"
 #include "node/admin/upgrade_desk.h"
+#include "node/admin/upgrade_readiness.h"
 #include "node/admin/upgrade_steps.h"
 #include "node/catalogue/ownership.h"
 #include "node/log/placement.h"
@@ -57,6 +58,16 @@ class OldCluster {
         wait_for_upgrade(*kv, *links_[name], {name, name + ":1", "", false, "new"}, name + ":1", [] {}));
   }
 
+  void restart_as_old(const std::string& name) {
+    nodes[name].cancel();
+    nodes[name].spawn(answer_as_an_old_node(links_[name]->listen(name + ":1")));
+  }
+
+  void reload(const std::string& name) {
+    installed.insert(name);
+    nodes[name].spawn(witness_install(*kv, name, "new", [this, name] { return installed.contains(name); }));
+  }
+
   // A new splitter, whose old one hands over after `delay`. Returns whether it has kept the clients.
   Task<bool> stand_by(std::string host, Duration delay) {
     const auto links = network_.attach({Role::kHost, host});
@@ -72,10 +83,10 @@ class OldCluster {
     co_return co_await standby.wait_for_outcome();
   }
 
-  Task<UpgradeReport> advance() {
+  Task<UpgradeReport> advance(UpgradeRequest request = {}) {
     const auto links = network_.attach({Role::kAdmin, "admin", "", Timestamp::max()});
     RpcClient rpc(*links);
-    co_return co_await rpc.call("n1:1", UpgradeRequest{}, 1min);
+    co_return co_await rpc.call("n1:1", request, 1min);
   }
 
   Task<bool> is_switched() { co_return (co_await load_protocol(*kv)).is_switched(); }
@@ -90,6 +101,7 @@ class OldCluster {
 
  public:
   std::unique_ptr<Kv> kv;
+  std::set<std::string> installed;
   std::map<std::string, Scope> nodes;
 };
 
@@ -104,7 +116,7 @@ TEST(Upgrade, EveryHostKeepsItsClientsIfAndOnlyIfTheClusterIsSwitched) {
       OldCluster cluster(world);
       co_await cluster.start();
       cluster.restart_as_new("n1");
-      for (const char* name : {"n2", "n3"}) co_await note_installed(*cluster.kv, name, "new");
+      for (const char* name : {"n2", "n3"}) cluster.reload(name);
       co_await sleep_for(1s);
       EXPECT_EQ((co_await cluster.advance()).steps_left(), 2);
       EXPECT_EQ(co_await cluster.policy(), OverloadPolicy::kSlow);
@@ -133,6 +145,56 @@ TEST(Upgrade, EveryHostKeepsItsClientsIfAndOnlyIfTheClusterIsSwitched) {
   }
   EXPECT_GT(switches, 0);
   EXPECT_LT(switches, kSeeds);
+}
+
+TEST(Upgrade, ANodeCountsAsReadyOnlyWhileItIs) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    OldCluster cluster(world);
+    const auto is_ready = [&]() -> Task<bool> {
+      co_await sleep_for(1s);
+      const UpgradeReport report = co_await cluster.advance();
+      EXPECT_EQ(report.nodes.at(0).to_do, "");
+      co_return report.nodes.at(1).to_do.empty();
+    };
+    co_await cluster.start();
+    cluster.restart_as_new("n1");
+    EXPECT_FALSE(co_await is_ready());
+
+    cluster.reload("n2");
+    EXPECT_TRUE(co_await is_ready());
+    co_await cluster.advance({.cancels = true});
+    EXPECT_FALSE(co_await is_ready());
+
+    cluster.reload("n2");
+    EXPECT_TRUE(co_await is_ready());
+    cluster.installed.clear();
+    EXPECT_FALSE(co_await is_ready());
+
+    cluster.restart_as_new("n2");
+    EXPECT_TRUE(co_await is_ready());
+    cluster.restart_as_old("n2");
+    EXPECT_FALSE(co_await is_ready());
+  });
+}
+
+TEST(Upgrade, ASwitchIsCalledOffIfAPackageIsTakenBackWhileTheHostsHandOver) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    OldCluster cluster(world);
+    co_await cluster.start();
+    cluster.restart_as_new("n1");
+    for (const char* name : {"n2", "n3"}) cluster.reload(name);
+    Scope tasks;
+    for (const char* host : {"a", "b"}) tasks.spawn(deliver(cluster.stand_by(host, 20s), Promise<bool>()));
+    co_await sleep_for(10s);
+    const Promise<UpgradeReport> report;
+    tasks.spawn(deliver(cluster.advance(), report));
+    co_await sleep_for(10s);
+    cluster.installed.erase("n3");
+    EXPECT_EQ((co_await report.get()).called_off, "n3 is no longer ready");
+    EXPECT_FALSE(co_await cluster.is_switched());
+  });
 }
 
 TEST(Upgrade, NodesSwitchByThemselvesOnlyOnceMostWaitAndNoOldOneAnswers) {
