@@ -14,6 +14,7 @@ struct Connection {
 struct Connections {
   std::unique_ptr<Acceptor> acceptor;
   std::vector<Connection> clients;
+  std::unique_ptr<TlsContext> tls;  // Null if clients use none. Its files may have gone since.
 };
 
 }  // namespace varve::nbd

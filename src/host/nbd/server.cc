@@ -22,7 +22,7 @@ constexpr Duration kSettleLimit = 400ms;
 class Server::Impl {
  public:
   Impl(const ServerOptions& options, Exports exports, Connections inherited)
-      : house_{std::move(exports), load_tls(options), options.handshake_limit},
+      : house_{std::move(exports), std::move(inherited.tls), options.handshake_limit},
         acceptor_(std::move(inherited.acceptor)) {
     for (Connection& connection : inherited.clients) serve(std::move(connection));
   }
@@ -72,6 +72,7 @@ class Server::Impl {
       }
     }
     clients_.clear();
+    connections.tls = std::move(house_.tls);
     co_return connections;
   }
 
@@ -135,7 +136,7 @@ void Server::check(const ServerOptions& options) {
 }
 
 Server::Server(const ServerOptions& options, Exports exports)
-    : Server(options, std::move(exports), {std::make_unique<Acceptor>(options)}) {
+    : Server(options, std::move(exports), {std::make_unique<Acceptor>(options), {}, load_tls(options)}) {
   resume();
 }
 

@@ -13,10 +13,9 @@ namespace {
 constexpr Duration kWishLimit = 60s;
 constexpr Duration kQuietLimit = 30s;
 constexpr Duration kStopLimit = 10s;
+constexpr Duration kTimeForLastEdits = 1s;
 constexpr Duration kGrace = 5s;
 constexpr Duration kTimeToReport = 1s;  // For whoever gave an order to hear that it is done.
-
-// Clients wait for the last sync, so earlier ones are made until one is this quick.
 
 constexpr size_t kSpareDescriptors = 16;
 
@@ -78,13 +77,17 @@ class Handover {
     }
     if (!bequest.refusal.empty()) {
       station_.server->resume();
-      spdlog::warn("refused to be replaced: {}", bequest.refusal);
-      co_await tell(encode(bequest));
+      co_await refuse(bequest.refusal);
       co_return false;
     }
     const Instant paused = now();
-    bequest.served = station_.volumes->served();
+    bequest.served = served_ = station_.volumes->served();
     nbd::Connections connections = co_await let_go();
+    if (const std::vector<std::string> hung = put_off_hung_primaries(); !hung.empty()) {
+      co_await refuse(fmt::format("a write to the primary of {} hangs", fmt::join(hung, ", ")));
+      co_await serve_on(std::move(connections));
+      co_return false;
+    }
     try {
       const Duration limit = start_limit(station_.primaries.size()) + kGrace;
       co_await with_timeout(limit, "its start", bequeath(std::move(bequest), connections));
@@ -97,12 +100,27 @@ class Handover {
     }
     co_await tell(encode(Verdict{false}));
     if (!link_.has_peer_gone()) link_.peer().signal(SIGKILL);  // It has our state.
-    co_await station_.reopen(std::move(connections));
-    station_.server->resume();
+    co_await serve_on(std::move(connections));
     co_return false;
   }
 
  private:
+  Task<> refuse(std::string reason) {
+    spdlog::warn("refused to be replaced: {}", reason);
+    return tell(encode(Bequest{std::move(reason)}));
+  }
+
+  Task<> serve_on(nbd::Connections connections) {
+    // A start would add a retired volume to its group again. One that was left out has no clients.
+    for (const auto& [name, group] : served_) {
+      if (group != GroupId{} || wish_.kept.contains(name)) continue;
+      spdlog::warn("{} is served no longer, since its protection has ended and it was to be left out", name);
+      station_.primaries.erase(name);
+    }
+    co_await station_.reopen(std::move(connections));
+    station_.server->resume();
+  }
+
   // Returns with the server paused, and nothing in progress.
   Task<> fall_quiet() {
     while (true) {
@@ -149,6 +167,7 @@ class Handover {
   }
 
   Task<nbd::Connections> let_go() {
+    const Instant deadline = now() + kStopLimit + kTimeForLastEdits;
     try {
       co_await with_timeout(kStopLimit, "it", station_.volumes->stop_for_successor(wish_.kept));
     } catch (const Error& error) {
@@ -158,9 +177,26 @@ class Handover {
     station_.close();
     // A volume that did not stop may still have writes under way.
     for (const auto& [name, primary] : station_.primaries) {
-      while (primary->is_being_edited()) co_await sleep_for(1ms);
+      while (primary->is_being_edited() && now() < deadline) co_await sleep_for(1ms);
     }
     co_return connections;
+  }
+
+  // Nobody may start such a volume until its write has ended, and only this process can see that.
+  std::vector<std::string> put_off_hung_primaries() {
+    const auto wait_out = [](std::unique_ptr<splitter::FilePrimary> primary) -> Task<> {
+      while (primary->is_being_edited()) co_await sleep_for(50ms);
+    };
+    std::vector<std::string> hung;
+    for (auto& [name, primary] : station_.primaries) {
+      if (!primary->is_being_edited()) continue;
+      const Promise<> has_ended;
+      auto later = splitter::begin_to_open_primary(primary->file(), has_ended);
+      station_.errands.spawn(deliver(wait_out(std::exchange(primary, std::move(later))), has_ended));
+      station_.report_hung_primary(name);
+      hung.push_back(name);
+    }
+    return hung;
   }
 
   Task<> bequeath(Bequest bequest, const nbd::Connections& connections) {
@@ -184,6 +220,7 @@ class Handover {
   LocalLink& link_;
   const Wish& wish_;
   std::string_view awaited_;
+  splitter::Splitter::Served served_;
 };
 
 }  // namespace

@@ -173,9 +173,9 @@ class Takeover {
         parcel.files.size() != kFirstPrimary + inventory_.open.size())
       throw Error(ErrorCode::kFailed, "its release is too different from this one: restart it instead");
     station_.door = parcel.files[0];
-    nbd::load_tls(options_.server);
+    connections_.tls = nbd::load_tls(options_.server);
     wish_.keeps_listener = nbd::Acceptor::place_of(options_.server) == inventory_.listening_place;
-    acceptor_ = wish_.keeps_listener ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
+    connections_.acceptor = wish_.keeps_listener ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
                                      : listen_anew();
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
@@ -283,12 +283,11 @@ class Takeover {
       if (wish_.kept.contains(name))
         station_.primaries[name] = splitter::open_primary(file, bequest.sizes[name]);
     }
-    nbd::Connections connections{std::move(acceptor_)};
     for (size_t i = 0; i < bequest.clients.size(); ++i) {
       if (wish_.kept.contains(bequest.clients[i].name))  // Another has finished its handshake too late.
-        connections.clients.push_back({std::move(bequest.clients[i]), sockets.at(i)});
+        connections_.clients.push_back({std::move(bequest.clients[i]), sockets.at(i)});
     }
-    co_await station_.reopen(std::move(connections));
+    co_await station_.reopen(std::move(connections_));
     if (!must_start_first) co_return;
     std::set<std::string> awaited = wish_.kept;
     std::erase_if(awaited, [&](const std::string& name) { return !bequest.served.contains(name); });
@@ -312,7 +311,7 @@ class Takeover {
   Promise<> other_has_gone_;
   Inventory inventory_;
   Wish wish_;
-  std::unique_ptr<nbd::Acceptor> acceptor_;
+  nbd::Connections connections_;
   std::map<std::string, std::shared_ptr<Descriptor>> files_;
   std::optional<Bequest> bequest_;
   OpenFiles sockets_;
