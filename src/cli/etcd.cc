@@ -37,7 +37,8 @@ std::shared_ptr<Descriptor> start_companion(std::optional<Child>& companion) {
   if (::pipe(ends.data()) != 0) throw_errno("cannot make a pipe");
   std::shared_ptr<Descriptor> ours = Descriptor::adopt(ends[0], {});
   const std::shared_ptr<Descriptor> theirs = Descriptor::adopt(ends[1], {});
-  companion.emplace(companion_command(), ChildOptions{.input = theirs->number(), .inherited = own_environment()});
+  companion.emplace(companion_command(),
+                    ChildOptions{.input = theirs->number(), .inherited = own_environment()});
   return ours;
 }
 
@@ -54,7 +55,8 @@ Task<> accompany(const EtcdConfig& config, pid_t member) {
   spdlog::set_level(spdlog::level::err);  // The member says itself when etcd has no quorum.
   if (getppid() != member) co_return;
   Etcd etcd(etcd_options(config));
-  co_await race(race(remember_members(config, etcd), tell_waiting_members(config, etcd)), race(become_voter(config, etcd), keep_revocation_list(config, etcd)));
+  co_await race(race(remember_members(config, etcd), tell_waiting_members(config, etcd)),
+                race(become_voter(config, etcd), keep_revocation_list(config, etcd)));
 }
 
 Task<> run(Invocation& invocation, const Options& options) {

@@ -59,7 +59,8 @@ Task<> cancel(Invocation& invocation, const Options& options) {
   const UpgradeReport report = co_await advance(invocation.cluster(), options);
   if (report.is_switched)
     throw Error(ErrorCode::kFailed, "the cluster runs {} already, and there is no way back", report.release);
-  invocation.print(describe(report), "Every group has its own policy again. Another upgrade needs each node reloaded anew.");
+  invocation.print(describe(report),
+                   "Every group has its own policy again. Another upgrade needs each node reloaded anew.");
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
@@ -116,7 +117,8 @@ Task<> leave_witness(Etcd& etcd, NodeName name) {
   for (const Instant deadline = now() + kPatience;; co_await sleep_for(20ms)) {
     const bool is_over = witness.poll() || now() > deadline;
     if (co_await last_witness(etcd, name) != earlier) co_return witness.leave_running();
-    if (is_over) throw Error(ErrorCode::kFailed, "the process that tells `varve upgrade` of this node did not start");
+    if (is_over)
+      throw Error(ErrorCode::kFailed, "the process that tells `varve upgrade` of this node did not start");
   }
 }
 
@@ -146,7 +148,8 @@ const Registration kUpgrade([](CLI::App& varve) {
   command.add_option("--without", options.without, "Do not wait for this node or host, which is down")
       ->type_name("NAME");
   add_duration(command, "--timeout", options.timeout, "Then say what is left to do, and exit with 3");
-  command.add_flag("--cancel", options.cancel, "Give the `gap` groups their policy back, and forget the nodes' reloads");
+  command.add_flag("--cancel", options.cancel,
+                   "Give the `gap` groups their policy back, and forget the nodes' reloads");
   command.add_flag("-y,--yes", options.yes, "Leave those out without asking");
   add_examples(command, {"varve upgrade", "varve upgrade --without db7", "varve upgrade --cancel"});
   auto [preparing, running] =

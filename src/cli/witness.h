@@ -15,8 +15,9 @@ inline Child start_witness(const std::vector<std::string>& more = {}) {
   words.at(0) = std::filesystem::absolute(installed_program());
   words.insert(words.end(), more.begin(), more.end());
   // Whoever reads this process's output must not wait for the witness to end.
-  return Child(std::move(words),
-               {.environment = {{kWitnessVariable, "1"}}, .output = "/dev/null", .inherited = own_environment()});
+  return Child(
+      std::move(words),
+      {.environment = {{kWitnessVariable, "1"}}, .output = "/dev/null", .inherited = own_environment()});
 }
 
 }  // namespace varve::cli

@@ -150,7 +150,9 @@ def test_a_thaw_that_is_killed_leaves_the_server_that_it_waits_for(shared_lab, f
 
 def test_a_hook_gets_neither_the_service_managers_socket_nor_the_stores_keys(shared_lab, folder, monkeypatch):
     lab, config, seen = shared_lab, shared_lab.root / "hooks-told.toml", folder / "seen"
-    config.write_text(f'{lab.host_config.read_text()}\n[hooks.told]\nfreeze = "env > {seen}"\nthaw = "true"\n')
+    config.write_text(
+        f'{lab.host_config.read_text()}\n[hooks.told]\nfreeze = "env > {seen}"\nthaw = "true"\n'
+    )
     given = {"NOTIFY_SOCKET": f"{folder}/notify", "VARVE_STORE_SECRET_KEY": "secret", "PGPORT": "5433"}
     lab.create_group("told")
     for name, value in given.items():

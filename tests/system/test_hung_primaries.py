@@ -3,6 +3,7 @@
 import os
 import struct
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
@@ -94,3 +95,33 @@ def test_a_successor_that_would_add_it_is_refused(shared_lab, folder):
         said = run(*host.command, hung, "--replace", expect=1, timeout=120, **host.options).stderr
         assert "does not answer" in said and "joining/hung" in said
         assert_serves(host.client("joining/sound"))
+
+
+def test_a_fill_whose_write_hangs_refuses_a_replacement_and_goes_on_later(make_lab, folder):
+    lab = make_lab(set="node.upload_cache=0")
+    content, disk = os.urandom(32 * MiB), folder / "disk"
+    for group in ("filled", "sound"):
+        lab.create_group(group)
+    lab.primary("filled/v").write_bytes(content)
+    assert lab.protect("filled/v").stop() == 0
+    disk.mkdir()
+    run("mkfs.ext4", "-q", "-b", "4096", folder / "disk.raw", "64M")
+    run("mount", "-o", "loop", folder / "disk.raw", disk)
+    with ExitStack() as stack:
+        stack.callback(run, "umount", "--lazy", disk)
+        host = stack.enter_context(lab.protect("sound/v", size=MiB))
+        client = host.client("sound/v")
+        lab.wait("filled", "shipped")
+        lab.set_store(bandwidth="2MB/s")
+        host.replace(*host.command, f"filled/v={disk}/v.img", "--from", "filled@latest", "--fill")
+        host.client("filled/v").shutdown()
+        with ExitStack() as frozen:
+            run("fsfreeze", "--freeze", disk)
+            frozen.callback(run, "fsfreeze", "--unfreeze", disk)
+            lab.set_store(bandwidth="400MB/s")
+            threads = Path(f"/proc/{host.pid}/task")
+            wait_until(lambda: any(") D " in each.read_text() for each in threads.glob("*/stat")), "a write")
+            assert "was not replaced" in run(*host.command, "--replace", expect=1, **host.options).stderr
+            assert_serves(client)
+        lab.wait("filled", "filled")
+        assert host.client("filled/v").pread(len(content), 0) == content

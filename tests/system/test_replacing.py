@@ -205,13 +205,7 @@ def has_state(successor, host):
         return any(link.readlink() == host.log.with_suffix("") for link in held)
 
 
-def test_a_successor_that_fails_has_added_no_volume(shared_lab):
-    lab, host = shared_lab, protect(shared_lab, "unadded")
-    alone = host.command
-    host.replace(*alone, pair(lab, "unadded/old"))
-    wait_until(lambda: len(lab.group("unadded")["volumes"]) == 2, "the second volume")
-    lab.wait("unadded", "protected")
-    command = (*alone, pair(lab, "unadded/w"), f"unadded/renamed={lab.primary('unadded/old')}")
+def let_a_successor_die(lab, host, *command):
     host.pause()
     with Background(*command, "--replace", log=lab.fresh_path("successor"), **host.options) as successor:
 
@@ -227,6 +221,40 @@ def test_a_successor_that_fails_has_added_no_volume(shared_lab):
         time.sleep(2)
     host.resume()
     wait_until(lambda: "the successor failed" in host.log.read_text(), "it to serve on")
+
+
+def test_a_successor_that_fails_needs_no_old_certificates_and_brings_no_retired_volume_back(
+    shared_lab, folder
+):
+    lab, host = shared_lab, protect(shared_lab, "undone", port=free_port())
+    alone, old, new = host.command, folder / "old", folder / "new"
+    old.mkdir()
+    request = (
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=x -keyout server-key.pem -out server-cert.pem"
+    )
+    run(*request.split(), cwd=old)
+    shutil.copy(old / "server-cert.pem", old / "ca-cert.pem")
+    host.replace(*alone, pair(lab, "undone/retired"), "--tls-certificates", old)
+    wait_until(lambda: len(lab.group("undone")["volumes"]) == 2, "the second volume")
+    lab.wait("undone", "protected")
+    lab.varve("volume", "retire", "undone/retired", "--yes")
+    wait_until(lambda: "IS NOT PROTECTED" in host.log.read_text(), "the splitter to hear of it")
+
+    let_a_successor_die(lab, host, *alone, "--tls-certificates", old.rename(new))
+    lab.wait("undone", "protected")
+    run("openssl", "genpkey", "-algorithm", "ed25519", "-out", new / "server-key.pem")
+    assert "is not the key" in refusal(host, *alone, "--tls-certificates", new, expect=2, timeout=60)
+    assert [volume["name"] for volume in lab.group("undone")["volumes"]] == ["v"]
+
+
+def test_a_successor_that_fails_has_added_no_volume(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "unadded")
+    alone = host.command
+    host.replace(*alone, pair(lab, "unadded/old"))
+    wait_until(lambda: len(lab.group("unadded")["volumes"]) == 2, "the second volume")
+    lab.wait("unadded", "protected")
+    command = (*alone, pair(lab, "unadded/w"), f"unadded/renamed={lab.primary('unadded/old')}")
+    let_a_successor_die(lab, host, *command)
     assert {volume["name"] for volume in lab.group("unadded")["volumes"]} == {"v", "old"}
     assert_serves(host.client("unadded/v"))
     host.replace(*command)

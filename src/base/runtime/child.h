@@ -13,8 +13,8 @@ namespace varve {
 
 struct ChildOptions {
   Environment environment;  // Added to `inherited`.
-  std::string output;  // A file for all that it prints, or else our standard error.
-  int input = -1;      // A descriptor to read from, or else it has no input.
+  std::string output;       // A file for all that it prints, or else our standard error.
+  int input = -1;           // A descriptor to read from, or else it has no input.
   Environment inherited = environment_for_others();
 };
 

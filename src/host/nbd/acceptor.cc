@@ -146,7 +146,8 @@ std::unique_ptr<TlsContext> load_tls(const ServerOptions& options) {
     // OpenSSL has compared the two only if they are of one kind.
     if (SSL_CTX_check_private_key(tls->native_handle()) != 1) {
       ERR_clear_error();
-      throw Error(ErrorCode::kUsage, "in {}, server-key.pem is not the key of server-cert.pem", folder.string());
+      throw Error(ErrorCode::kUsage, "in {}, server-key.pem is not the key of server-cert.pem",
+                  folder.string());
     }
     tls->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
     if (const auto list = folder / "ca-crl.pem";

@@ -31,8 +31,10 @@ Task<> Candidacy::displace_earlier(std::filesystem::path state) {
 
 void Candidacy::require_current() const {
   if (is_displaced_) throw Error(ErrorCode::kFailed, "a later reload stands by instead of this one");
-  if (predecessor_.id() != 0 && predecessor_.has_ended()) throw Error(ErrorCode::kFailed, "it has ended, so this one stands by no longer");
-  if (!is_still_installed()) throw Error(ErrorCode::kFailed, "the program that stood by is no longer installed");
+  if (predecessor_.id() != 0 && predecessor_.has_ended())
+    throw Error(ErrorCode::kFailed, "it has ended, so this one stands by no longer");
+  if (!is_still_installed())
+    throw Error(ErrorCode::kFailed, "the program that stood by is no longer installed");
 }
 
 Task<> Candidacy::watch() const {

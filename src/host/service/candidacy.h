@@ -1,5 +1,5 @@
-// A splitter may stand by for an upgrade for weeks. It must end once it may no longer be the one that is wanted:
-// its predecessor has ended, a later reload stands by, or its program was taken back.
+// A splitter may stand by for an upgrade for weeks. It must end once it may no longer be the one that is
+// wanted: its predecessor has ended, a later reload stands by, or its program was taken back.
 #pragma once
 
 #include "base/io/held_process.h"

@@ -60,8 +60,9 @@ Task<> run_in_shell(splitter::ShellCommand command) {
   const auto heard = Descriptor::adopt(ends[0], "a pipe");
   const auto told = Descriptor::adopt(ends[1], "a pipe");
   const bool is_thaw = command.is_thaw;
-  const pid_t leader = start_family(
-      {"/bin/sh", "-c", is_thaw ? kThaw : kFreeze, name_of(command, is_thaw), command.text}, environment_for_others(), told->number());
+  const pid_t leader =
+      start_family({"/bin/sh", "-c", is_thaw ? kThaw : kFreeze, name_of(command, is_thaw), command.text},
+                   environment_for_others(), told->number());
   int status = 0;
   bool is_reaped = false;
   const auto has_ended = [&] { return is_reaped = is_reaped || ::waitpid(leader, &status, WNOHANG) != 0; };

@@ -175,8 +175,9 @@ class Takeover {
     station_.door = parcel.files[0];
     connections_.tls = nbd::load_tls(options_.server);
     wish_.keeps_listener = nbd::Acceptor::place_of(options_.server) == inventory_.listening_place;
-    connections_.acceptor = wish_.keeps_listener ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
-                                     : listen_anew();
+    connections_.acceptor = wish_.keeps_listener
+                                ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
+                                : listen_anew();
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
   }

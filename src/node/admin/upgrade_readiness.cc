@@ -16,7 +16,9 @@ std::string question_key() { return note_key("?"); }
 
 }  // namespace
 
-std::string upgrade_key(std::string_view rest) { return fmt::format("upgrade/{}/{}", kProtocolVersion, rest); }
+std::string upgrade_key(std::string_view rest) {
+  return fmt::format("upgrade/{}/{}", kProtocolVersion, rest);
+}
 
 Task<> witness_install(Kv& kv, NodeName node, std::string release, std::function<bool()> is_true) {
   const std::string key = note_key(node);

@@ -92,7 +92,8 @@ void Conference::hear(const MemberDisk& disk) {
   if (disk.list.version > own_.list.version) own_.list = disk.list;
   const size_t member = index_of(disk.peer);
   if (member == listed_.size()) return;
-  if (std::ranges::none_of(std::span(members_).first(member), &EtcdPeerView::is_voter) && members_[member].is_voter)
+  if (std::ranges::none_of(std::span(members_).first(member), &EtcdPeerView::is_voter) &&
+      members_[member].is_voter)
     founding_token_ = disk.founding_token;
   see(member, {State::kWaiting, disk.log, disk.ballot, disk.log.empty(), true, members_[member].is_voter});
 }
@@ -104,7 +105,8 @@ size_t Conference::index_of(const Address& peer) const {
 Task<> Conference::look_at(size_t member) {
   const bool running = co_await knock_at(listed_[member].endpoint) == PortState::kOpen;
   try {
-    if (!running) co_return hear(co_await rpc_.call(listed_[member].peer, CompareDisksRequest{own_}, kPatience));
+    if (!running)
+      co_return hear(co_await rpc_.call(listed_[member].peer, CompareDisksRequest{own_}, kPatience));
   } catch (const Error& error) {
     spdlog::debug("{}: {}", listed_[member].peer, error.what());
   }

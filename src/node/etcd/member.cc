@@ -174,11 +174,11 @@ class Preparation {
   }
 
   Task<CommandLine> join_as_new(Etcd& others, Versioned<MemberList> listed) {
-    // For a moment Raft does not have this member. An even number of others are safe even if they count on it,
-    // since one old disk cannot leave a majority of them unaware of a commit.
+    // For a moment Raft does not have this member. An even number of others are safe even if they count on
+    // it, since one old disk cannot leave a majority of them unaware of a commit.
     if (own_entry().state == State::kInvited || list_.voters().size() % 2 == 0) {
       listed.value.set_state(config_.member, State::kInvited);
-      co_await store_members(others, listed);  // That fails if a removal has begun.
+      co_await store_members(others, listed);       // That fails if a removal has begun.
       note_members(config_, list_ = listed.value);  // A power cut may keep the others from noting it.
     }
     spdlog::info("the other members have a quorum: joining as a new member");

@@ -1,8 +1,8 @@
 // Starts an etcd member safely, on its own disk, an old copy or an empty one. See start_rule.h.
 #pragma once
 
-#include "node/etcd/member_list.h"
 #include "clients/etcd/etcd.h"
+#include "node/etcd/member_list.h"
 #include "node/etcd/program.h"
 
 namespace varve {

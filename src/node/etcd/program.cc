@@ -138,7 +138,8 @@ Task<bool> try_etcd(CommandLine command, fs::path log) {
   Environment environment = etcd_environment();
   environment["NOTIFY_SOCKET"] = "@" + name;
   command.push_back("--listen-client-urls=" + url_of("127.0.0.1:0"));
-  const pid_t etcd = start_bound_child(std::move(command), environment, Descriptor(log, O_WRONLY | O_CREAT | O_TRUNC));
+  const pid_t etcd =
+      start_bound_child(std::move(command), environment, Descriptor(log, O_WRONLY | O_CREAT | O_TRUNC));
   int status = 0;
   for (const Instant end = now() + kLongestTrial; ready.available() == 0 && now() < end;) {
     if (waitpid(etcd, &status, WNOHANG) == etcd) {
