@@ -84,7 +84,7 @@ pid_t start_family(std::vector<std::string> words, const Environment& environmen
   const pid_t leader = ::vfork();  // NOLINT(bugprone-unsafe-functions)
   if (leader == 0) become_leader(arguments.get(), variables.get(), input);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  if (leader < 0) throw_errno("cannot run " + words.front());
+  if (leader < 0) throw_errno(std::string("cannot run ") + *arguments.get());
   return leader;
 }
 
