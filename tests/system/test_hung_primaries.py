@@ -121,7 +121,8 @@ def test_a_fill_whose_write_hangs_refuses_a_replacement_and_goes_on_later(make_l
             lab.set_store(bandwidth="400MB/s")
             threads = Path(f"/proc/{host.pid}/task")
             wait_until(lambda: any(") D " in each.read_text() for each in threads.glob("*/stat")), "a write")
-            assert "was not replaced" in run(*host.command, "--replace", expect=1, **host.options).stderr
+            refusal = run(*host.command, "--replace", expect=1, **host.options).stderr
+            assert "filled/v hangs" in refusal or "too long to sync" in refusal
             assert_serves(client)
         lab.wait("filled", "filled")
         assert host.client("filled/v").pread(len(content), 0) == content
