@@ -106,9 +106,15 @@ struct VolumeState {
   PresentDisk disk;
   std::optional<Timestamp> no_bypass_until;  // The latest of any Checked, unless its splitter does not say.
   Timestamp used_unchecked_at;               // During a check, the moments up to here are exact all the same.
+  uint64_t whole_disk = 0;                   // As in the last Checked that had one.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
+
+  // Later moments may rest on bytes of its disk that are not its origin's.
+  Timestamp checked_until() const {
+    return unchecked_since ? std::max(*unchecked_since, used_unchecked_at) : Timestamp::max();
+  }
 
   bool is_held_at(Timestamp time) const {
     return doubt != Doubt::kNone && !given_up && time <= doubt_expires.value_or(time);
