@@ -61,7 +61,8 @@ Task<> require_no_groups(Kv& kv) {
 }
 
 // Its log goes on from the last shipped record, with a gap that lasts until its volumes are copied again.
-Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue catalogue) {
+// Before the gap comes what the journals still have, unless the bucket `is_put_back` to be rid of that.
+Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue catalogue, bool is_put_back) {
   const std::string key = catalogue_key(catalogue.group.name);
   if (co_await parts.kv.get(key)) co_return;
   catalogue.sequence = era * kEraLength;
@@ -73,6 +74,7 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
   }
   transaction.changes.push_back(
       {bookmarks_key(catalogue.group.id), encode(BookmarkList{catalogue.bookmarks})});
+  if (!is_put_back) co_return co_await parts.logs.adopt_group(catalogue.group, catalogue.state, era, std::move(transaction));
   GroupState state = catalogue.state;
   if (!state.volumes.empty()) state.lose_history(state.time);
   co_await parts.logs.continue_group(catalogue.group, std::move(state), era, std::move(transaction));
@@ -225,7 +227,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   for (const Catalogue& catalogue : found.catalogues) names.push_back(catalogue.group.name);
   co_await replace(kv, std::string(kRosterKey), {}, Roster{era * kEraLength, names, names});
   co_await parallel_for(found.catalogues.size(), kGroupsAtOnce,
-                        [&](size_t i) { return take_over_group(parts, era, found.catalogues[i]); });
+                        [&](size_t i) { return take_over_group(parts, era, found.catalogues[i], as_of.has_value()); });
   // An earlier attempt may have taken over older catalogues than those just found.
   const std::vector<Catalogue> adopted = (co_await load_roots(kv)).catalogues;
   doing = "finding what the history needs";

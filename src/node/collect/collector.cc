@@ -161,7 +161,19 @@ class NodeCollector : public Collector {
     co_return co_await turn_.use_until_lost(std::move(work));
   }
 
+  // Until it has a group, a cluster leaves an empty bucket alone: that may be meant for another site.
+  Task<bool> has_yet_to_claim_bucket() {
+    const Owner owner = (co_await load_owner(parts_.kv)).value;
+    if (owner.has_had_bucket() || !(co_await parts_.kv.list(group_key(""))).entries.empty()) co_return false;
+    if (co_await read_label(parts_.bucket, 0)) co_return false;
+    co_return co_await is_our_bucket(parts_.kv, parts_.bucket, owner);
+  }
+
   Task<CheckReport> check(CheckRequest request, Role asked_by, std::string& doing) {
+    if (co_await has_yet_to_claim_bucket()) {
+      if (!request.group.empty()) throw Error(ErrorCode::kNotFound, "there is no group {}", request.group);
+      co_return CheckReport{};
+    }
     if (asked_by != Role::kNode) {
       co_await confirm_ownership(parts_.kv, parts_.bucket);
       co_await give_up_lost_commits(parts_, request.group);
@@ -172,6 +184,7 @@ class NodeCollector : public Collector {
 
   Task<CollectReport> collect_now(CollectRequest request, std::string& doing) {
     CollectReport report;
+    if (co_await has_yet_to_claim_bucket()) co_return report;
     CollectorStatus status = (co_await load_status()).value;
     Collection::Settings settings{.kind = Collection::Kind::kOrdered,
                                   .accepted_losses = ObjectSet(request.accepted_losses)};

@@ -1,5 +1,6 @@
 #include "node/log/log_end.h"
 
+#include "node/log/inherited_tail.h"
 #include "node/log/log_notes.h"
 #include "node/log/read_span.h"
 #include "node/log/sealed_copies.h"
@@ -117,6 +118,10 @@ GroupState state_at_end(const LogTail& tail) {
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
                           const GroupState& released, Foreknowledge known) {
   const LogSpan& open = placement.open;
+  if (open.epoch == Epoch{} && !placement.closed.empty()) {
+    GroupState end = co_await end_inherited_tail(context, group, placement.closed, released);
+    co_return LogEnd{{std::move(end)}, true};
+  }
   if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
   SealedCopies sealed(context, group, placement);
   co_await sealed.seal(released, known.note.value.last.position, known.own);

@@ -7,6 +7,7 @@
 #include "node/log/choose_nodes.h"
 #include "node/log/each_log.h"
 #include "node/log/frame_server.h"
+#include "node/log/inherited_tail.h"
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
@@ -64,10 +65,23 @@ class RunningLogService : public LogService {
   void watch_store(StoreAccess& store) override { context_.store = &store; }
 
   Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
+    Placement placement{.attachments = shipped.attachments, .era = era};
+    return place(std::move(group), std::move(shipped), std::move(placement), std::move(also));
+  }
+
+  Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
+    const InheritedTail tail = co_await find_inherited_tail(context_, group.id, shipped);
+    Placement placement{.closed = tail.spans, .attachments = tail.end.attachments, .era = era};
+    if (!tail.spans.empty()) placement.open.first = tail.end.position + 1;
+    if (tail.spans.empty() && !shipped.volumes.empty()) shipped.lose_history(shipped.time);
+    co_await place(std::move(group), std::move(shipped), std::move(placement), std::move(also));
+  }
+
+  Task<> place(GroupInfo group, GroupState shipped, Placement placement, KvTransaction also) {
     check_name("group", group.name);
     const std::vector<NodeName> copies = co_await choose_nodes(context_, {.count = group.policy.copies});
     if (copies.empty()) throw Error(ErrorCode::kUnavailable, "no node can take the group");
-    Placement placement{.group = group.name, .attachments = shipped.attachments, .era = era};
+    placement.group = group.name;
     for (const NodeName& node : copies) placement.open.holders.push_back({node});
     const std::string key = group_key(group.name);
     also.expect.insert(also.expect.end(), {{key, {}}, {placement_key(group.id), {}}});
@@ -154,6 +168,9 @@ class RunningLogService : public LogService {
   void serve_peers(RpcServer& server) {
     serve_copies<SealRequest, IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest,
                  TrimRequest>(server);
+    server.handle<ListStreamsRequest>({Role::kNode}, [this](Identity, ListStreamsRequest request) -> Task<std::vector<HeldStream>> {
+      co_return list_streams(context_.journal, request.group);
+    });
     server.handle<OpenRequest>({Role::kNode},
                                [this](Identity caller, OpenRequest request) -> Task<OpenReply> {
                                  const StreamId stream = request.stream;

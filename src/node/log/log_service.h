@@ -38,6 +38,9 @@ class LogService : public LedLogs {
   // another id, so it is safe to repeat. A policy is changed by writing group_key().
   virtual Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
 
+  // The same, but the log first gets what this cluster's journals still have after `shipped`, and then a gap.
+  virtual Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
+
   // Unlists the group and drops its log, in one transaction with `also`.
   // `removal` has what else etcd must show at that instant.
   virtual Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts,

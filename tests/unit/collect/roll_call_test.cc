@@ -46,6 +46,14 @@ TEST(RollCall, AnOwnerWhoseLabelIsLostAnswers) {
   });
 }
 
+TEST(SecondSite, LeavesAnEmptyBucketAloneWhenItIsCheckedOrCollected) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.check();
+    co_await site.collect();
+    EXPECT_TRUE(store.objects().empty());
+  });
+}
+
 TEST(RollCall, ALateAnswerPassesForNoLaterOneAndIsRemovedWithIt) {
   simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await old.create("g");
