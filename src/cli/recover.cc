@@ -15,7 +15,7 @@
 #include "cli/recovery_report.h"
 #include "cli/scratch.h"
 #include "cli/stored_data.h"
-#include "history/standby/local_folder.h"
+#include "history/standby/inspection.h"
 #include "history/standby/stored_points.h"
 #include "host/nbd/served.h"
 
@@ -81,6 +81,8 @@ class Recovery {
     co_await report_.note_failure(race(bring_up(), interrupted()));
     for (size_t left = options_.test ? members_.size() : 0; left > 0; --left)
       co_await report_.note_failure(take_down(members_[left - 1]));
+    if (options_.test && !report_.failure && !plan_.standby.empty())
+      co_await report_.note_failure(race(for_each_member(&Recovery::read_standby), interrupted()));
     if (report_.failure && !options_.test) tell_of_released(*report_.failure);
   }
 
@@ -320,6 +322,8 @@ class Recovery {
     if (!options_.test && folder_of(member).inspect().is_pending) co_await folder_of(member).finish();
     const standby::Finding found = co_await folder_of(member).inspect_at_rest(group.timeout);
     const standby::Held stored = std::exchange(member.outcome.held, std::nullopt).value();
+    if (!found.held && folder_of(member).has_standby())  // It may be comparing a disk that was only touched.
+      co_return fmt::format("the standby holds no moment of {}: {}. See its log", group.name, found.why_none);
     if (!found.held || found.held->group != stored.group) {
       throw Error(ErrorCode::kFailed, "the standby in {} holds no moment of {}: {}. Run it with --once",
                   plan_.standby.string(), group.name,
@@ -486,6 +490,22 @@ class Recovery {
     outcome.result = "up";
   }
 
+  // In a test, for the check that the splitter would make.
+  Task<> read_standby(Member& member) {
+    const PlannedGroup& group = member.planned;
+    const auto turn = co_await limits_.long_steps.acquire();
+    spdlog::info("reading the standby's disks of {}", group.name);
+    LocalDisk scratch(scratch_.path() / ("." + group.name));
+    try {
+      co_await standby::require_sound_disks(archive_, folder_of(member), group.name, scratch, limits_,
+                                            group.timeout);
+    } catch (const Error&) {
+      member.outcome.result = "failed";
+      throw;
+    }
+    member.outcome.checked = report_.elapsed();
+  }
+
   // An application that was refused a read has shown nothing about its moment.
   Task<> take_down(Member& member) const {
     if (!member.outcome.started) co_return;
@@ -505,6 +525,7 @@ class Recovery {
   fs::path socket_ = plan_.socket;
   ScratchFolder scratch_{options_.reading.scratch};
   ScratchFolder sockets_{"/tmp"};  // A socket's path must be short.
+  standby::StepLimits limits_{options_.reading.cache / 4};
   std::vector<Member> members_;
   std::optional<nbd::Server> server_;
 };

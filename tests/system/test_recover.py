@@ -309,6 +309,7 @@ def test_a_recovery_fails_for_rot_that_is_found_behind_the_application(lab, fold
     with open(disk, "r+b") as file:
         os.pwrite(file.fileno(), b"rot", 80 * MiB)
     os.utime(disk, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert results(recover(lab, write_plan(lab, folder), "--test", expect=4))[0] == "failed"
     for arguments in ((), ("--resume", "app")):
         report = recover(lab, write_plan(lab, folder), *arguments, expect=4)
         assert results(report)[0] == "failed" and "position" not in report["groups"][0]
@@ -400,6 +401,17 @@ def test_nothing_vouches_for_a_changed_disk(lab, folder):
     for option in ("--status", "--release"):
         db = lab.json(*standby(lab, folder, option), expect=1)["groups"][1]
         assert complaint in db["error"] and db["position"] is None
+
+
+def test_a_running_standby_clears_a_disk_that_was_only_touched(lab, folder):
+    lab.host.stop()
+    for group in ("db", "app"):
+        lab.wait(group, "shipped")
+    service = lab.start_varve(*standby(lab, folder, "--every=200ms"))
+    wait_until(lambda: service.log.read_text().count("following") == 2, "the standby")
+    (plan := write_plan(lab, folder)).write_text(plan.read_text().replace('"5s"', '"1m"'))
+    os.utime(folder / "standby/db/v.img")
+    assert recover(lab, plan)["passed"]
 
 
 def test_two_groups_do_not_follow_onto_one_disk(lab, folder):

@@ -8,7 +8,7 @@ constexpr size_t kPartsAtOnce = 16;
 
 // Fetches what `list` names, until `passes` says no to a batch of it.
 Task<bool> all_pass(Moment& moment, std::function<Task<>(ExtentSink)> list,
-                    std::function<Task<bool>(const RedoBatch&)> passes, Folder& folder, StepLimits& limits) {
+                    std::function<Task<bool>(const RedoBatch&)> passes, Disk& scratch, StepLimits& limits) {
   bool has_failed = false;
   const Promise<uint64_t> found;
   BatchTarget check;
@@ -21,9 +21,9 @@ Task<bool> all_pass(Moment& moment, std::function<Task<>(ExtentSink)> list,
                            .batch_bytes = limits.batch_bytes,
                            .batches_in_flight = StepLimits::kBatches,
                            .place = QueuePlace{&limits.fetches}};
-  const auto scratch = co_await folder.state().open(kDoubtsFile);
-  co_await folder.state().remove(kDoubtsFile);
-  co_await race(restore(moment, check, *scratch, how), found.get());
+  const auto file = co_await scratch.open(kDoubtsFile);
+  co_await scratch.remove(kDoubtsFile);
+  co_await race(restore(moment, check, *file, how), found.get());
   co_return !has_failed;
 }
 
@@ -48,12 +48,12 @@ Task<bool> is_from_one_of(std::span<const std::unique_ptr<Moment>> moments, Spot
 
 }  // namespace
 
-Task<bool> holds(StandbyDisk& disk, Moment& moment, std::vector<SpotRange> parts, Folder& folder,
+Task<bool> holds(ComparedDisk& disk, Moment& moment, std::vector<SpotRange> parts, Disk& scratch,
                  StepLimits& limits) {
   if (parts.empty()) co_return true;
   const ComparedDisks compared{{parts.front().from.volume, &disk}};
   const auto list = [&](ExtentSink sink) -> Task<> {
-    co_await find_differing(moment, compared, folder.state(), std::move(sink), parts);
+    co_await find_differing(moment, compared, scratch, std::move(sink), parts);
   };
   const auto is_there = [&](const RedoBatch& batch) -> Task<bool> {
     for (const auto& [spot, content] : batch.writes) {
@@ -61,11 +61,11 @@ Task<bool> holds(StandbyDisk& disk, Moment& moment, std::vector<SpotRange> parts
     }
     co_return batch.zeros.empty();
   };
-  co_return co_await all_pass(moment, list, is_there, folder, limits);
+  co_return co_await all_pass(moment, list, is_there, scratch, limits);
 }
 
 Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
-                               std::span<const std::unique_ptr<Moment>> moments, Folder& folder,
+                               std::span<const std::unique_ptr<Moment>> moments, Disk& scratch,
                                StepLimits& limits) {
   Moment& last = *moments.back();
   const auto earlier = moments.first(moments.size() - 1);
@@ -80,7 +80,7 @@ Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
       }
       co_await sink(std::move(written));
     };
-    co_await find_differing(last, compared, folder.state(), unless_blank);
+    co_await find_differing(last, compared, scratch, unless_blank);
   };
   const auto is_explained = [&](const RedoBatch& batch) -> Task<bool> {
     bool is_foreign = false;
@@ -97,7 +97,7 @@ Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
     });
     co_return !is_foreign;
   };
-  co_return co_await all_pass(last, list, is_explained, folder, limits);
+  co_return co_await all_pass(last, list, is_explained, scratch, limits);
 }
 
 Task<bool> is_blank(StandbyDisk& disk, Range range) {

@@ -18,13 +18,13 @@ struct StepLimits {
 
 // Whether these parts of one volume are on its disk. Where checksums cannot show that, history's bytes are
 // fetched.
-Task<bool> holds(StandbyDisk& disk, Moment& moment, std::vector<SpotRange> parts, Folder& folder,
+Task<bool> holds(ComparedDisk& disk, Moment& moment, std::vector<SpotRange> parts, Disk& scratch,
                  StepLimits& limits);
 
 // Whether each byte is zero, or what the volume had at one of these moments. It was written last from the
 // last.
 Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
-                               std::span<const std::unique_ptr<Moment>> moments, Folder& folder,
+                               std::span<const std::unique_ptr<Moment>> moments, Disk& scratch,
                                StepLimits& limits);
 
 Task<bool> is_blank(StandbyDisk& disk, Range range);

@@ -80,6 +80,9 @@ class Folder {
 
   virtual bool has(const std::string& name) const = 0;
 
+  // Cheap enough for each look at the store, since it opens no disk.
+  virtual Task<bool> seems_as_left() const { co_return true; }
+
   // Only a file in kStateFolder is created if it is missing.
   virtual Task<std::unique_ptr<StandbyDisk>> open(std::string name) = 0;
 

@@ -152,12 +152,20 @@ Finding LocalFolder::inspect() const {
   }
 }
 
+bool LocalFolder::has_standby() const {
+  return is_begun() &&
+         ::flock(Descriptor(path_ / kStateFolder, O_RDONLY | O_DIRECTORY).number(), LOCK_SH | LOCK_NB) != 0;
+}
+
+Task<bool> LocalFolder::seems_as_left() const {
+  return in_background([path = path_] { return LocalFolder(path).inspect().held.has_value(); });
+}
+
 Task<Finding> LocalFolder::inspect_at_rest(Duration patience) const {
   for (const Instant deadline = now() + patience;; co_await sleep_for(kLockPause)) {
     Finding found = co_await in_background([path = path_] { return LocalFolder(path).inspect(); });
     if (!found.held || !found.is_pending) co_return found;
-    const bool is_running =
-        ::flock(Descriptor(path_ / kStateFolder, O_RDONLY | O_DIRECTORY).number(), LOCK_SH | LOCK_NB) != 0;
+    const bool is_running = has_standby();
     if ((is_running && now() < deadline) || !inspect().is_pending) continue;
     found.held.reset();
     found.why_none =

@@ -28,12 +28,14 @@ class LocalFolder : public Folder {
   Task<> lock() override;
   Disk& state() override { return *state_; }
   bool has(const std::string& name) const override;
+  Task<bool> seems_as_left() const override;
   Task<std::unique_ptr<StandbyDisk>> open(std::string name) override;
   Task<> rename(std::string from, std::string to) override;
   Task<> remove(std::string name) override;
 
   // These need no lock.
   Finding inspect() const;
+  bool has_standby() const;  // A running one.
 
   // It waits for a running standby to end its step. It names no moment while one is unfinished.
   Task<Finding> inspect_at_rest(Duration patience) const;

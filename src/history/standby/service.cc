@@ -202,6 +202,7 @@ class Service::Follower {
   }
 
   Task<> go_to(StoredPoints& points, const Catalogue& catalogue, Timestamp time) {
+    if (has_seen_disks_) has_seen_disks_ = co_await folder_->seems_as_left();
     const std::optional<Held> before = note_->held;
     const bool is_sound =
         has_seen_disks_ && before && has_images(*folder_, *before) && !is_lost(*before, catalogue.state);
@@ -261,7 +262,8 @@ class Service::Follower {
     const std::string& volume = moment.volumes().at(slice.from.volume).name;
     const auto disk = co_await folder_->open(image_name(volume));
     try {
-      if (co_await holds(*disk, moment, std::vector(1, slice), *folder_, service_.limits_)) co_return true;
+      if (co_await holds(*disk, moment, std::vector(1, slice), folder_->state(), service_.limits_))
+        co_return true;
     } catch (const Error&) {
       if (disk->unreadable().empty()) throw;
     }

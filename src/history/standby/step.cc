@@ -269,7 +269,7 @@ class Step {
     }
     spdlog::info("{}: checking {}, whose first copy was cut short", group(), path);
     const bool was_written = has_stamp && !disk.is_device();  // A reboot too changes a device's stamp.
-    if (was_written || !co_await holds_only_parts_of(disk, id, moments, folder_, limits_))
+    if (was_written || !co_await holds_only_parts_of(disk, id, moments, folder_.state(), limits_))
       co_await leave_alone(name, "another program has written " + path);
     co_return true;
   }
@@ -290,7 +290,8 @@ class Step {
     spdlog::info("{}: checking {}, which is not as it was left", group(), path);
     const uint64_t size = base_->volumes().at(id).size;
     const std::vector all{range_of(id, 0, size)};
-    if ((!disk.is_device() && disk.size() > size) || !co_await holds(disk, *base_, all, folder_, limits_))
+    if ((!disk.is_device() && disk.size() > size) ||
+        !co_await holds(disk, *base_, all, folder_.state(), limits_))
       co_await leave_alone(name, "another program has written " + path);
   }
 
@@ -314,7 +315,7 @@ class Step {
       parts.push_back(range_of(id, range.offset, range.end()));
     const VolumeShape& volume = volumes_.at(id);
     try {
-      if (co_await holds(*disks_[id], *base_, std::move(parts), folder_, limits_)) co_return;
+      if (co_await holds(*disks_[id], *base_, std::move(parts), folder_.state(), limits_)) co_return;
     } catch (const Error& error) {
       if (!is_gone(error)) throw;
       following_.erase(id);  // As for a moment that had expired before the step, nothing is left to go by.

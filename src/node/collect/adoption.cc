@@ -74,7 +74,8 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
   }
   transaction.changes.push_back(
       {bookmarks_key(catalogue.group.id), encode(BookmarkList{catalogue.bookmarks})});
-  if (!is_put_back) co_return co_await parts.logs.adopt_group(catalogue.group, catalogue.state, era, std::move(transaction));
+  if (!is_put_back)
+    co_return co_await parts.logs.adopt_group(catalogue.group, catalogue.state, era, std::move(transaction));
   GroupState state = catalogue.state;
   if (!state.volumes.empty()) state.lose_history(state.time);
   co_await parts.logs.continue_group(catalogue.group, std::move(state), era, std::move(transaction));
@@ -226,8 +227,9 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   std::vector<std::string> names;
   for (const Catalogue& catalogue : found.catalogues) names.push_back(catalogue.group.name);
   co_await replace(kv, std::string(kRosterKey), {}, Roster{era * kEraLength, names, names});
-  co_await parallel_for(found.catalogues.size(), kGroupsAtOnce,
-                        [&](size_t i) { return take_over_group(parts, era, found.catalogues[i], as_of.has_value()); });
+  co_await parallel_for(found.catalogues.size(), kGroupsAtOnce, [&](size_t i) {
+    return take_over_group(parts, era, found.catalogues[i], as_of.has_value());
+  });
   // An earlier attempt may have taken over older catalogues than those just found.
   const std::vector<Catalogue> adopted = (co_await load_roots(kv)).catalogues;
   doing = "finding what the history needs";

@@ -5,9 +5,8 @@
 namespace varve {
 namespace {
 
-// However large the cluster, about this many of its nodes look in each period.
+// Every node looks, since any one may be the last that reaches the store.
 constexpr Duration kLookEvery = 2s;
-constexpr size_t kLookers = 3;
 constexpr Duration kWaitForAnswer = 7s;
 
 // The answer is a copy of it.
@@ -38,8 +37,8 @@ Task<bool> is_owner_alive(ObjectStore& store, uint64_t own_cluster, uint32_t era
   co_return is_answered;
 }
 
-RollCallAnswerer::RollCallAnswerer(Kv& kv, Directory& directory, ObjectStore& store)
-    : directory_(directory), store_(store), owner_(kv, std::string(kOwnerKey)) {
+RollCallAnswerer::RollCallAnswerer(Kv& kv, ObjectStore& store)
+    : store_(store), owner_(kv, std::string(kOwnerKey)) {
   tasks_.spawn([this]() -> Task<> {
     while (true) {
       co_await sleep_for(kLookEvery);
@@ -56,8 +55,6 @@ Task<> RollCallAnswerer::look() {
   const Owner* known = owner_.find("");
   if (known == nullptr || !known->labelled || known->adopting || known->is_fenced || known->is_outdated)
     co_return;
-  const size_t nodes = directory_.nodes().all().size();
-  if (nodes > kLookers && runtime().random() % nodes >= kLookers) co_return;
   const Owner owner = *known;
   const std::optional<Bytes> question = co_await store_.get(kQuestionKey, Urgency::kMetadata);
   if (!question) co_return;

@@ -18,12 +18,11 @@ Task<bool> is_owner_alive(ObjectStore& store, uint64_t own_cluster, uint32_t era
 // One on each node.
 class RollCallAnswerer {
  public:
-  RollCallAnswerer(Kv& kv, Directory& directory, ObjectStore& store);
+  RollCallAnswerer(Kv& kv, ObjectStore& store);
 
  private:
   Task<> look();
 
-  Directory& directory_;
   ObjectStore& store_;
   Mirror<Owner> owner_;  // A cluster that has lost etcd for a while is alive too.
   uint64_t answered_ = 0;

@@ -13,13 +13,15 @@ constexpr size_t kBytesAtOnce = kMiB;
 constexpr Duration kPatience = 30s;
 
 bool follows(const Record& record, const GroupState& state) {
-  const bool is_next = record.kind == RecordKind::kSnapshot ? record.position > state.position : record.position == state.position + 1;
+  const bool is_next = record.kind == RecordKind::kSnapshot ? record.position > state.position
+                                                            : record.position == state.position + 1;
   return is_next && record.time > state.time && record.hash == record.hash_after(state.hash);
 }
 
 class Search {
  public:
-  Search(LogContext& context, GroupId group, GroupState shipped) : context_(context), group_(group), tail_{.end = std::move(shipped)} {}
+  Search(LogContext& context, GroupId group, GroupState shipped)
+      : context_(context), group_(group), tail_{.end = std::move(shipped)} {}
 
   Task<InheritedTail> run() {
     co_await list_copies();
@@ -44,7 +46,8 @@ class Search {
       std::vector<HeldStream> streams;
       try {
         if (node == context_.self) streams = list_streams(context_.journal, group_);
-        if (node != context_.self) streams = co_await context_.call(node, ListStreamsRequest{group_}, kPatience, Lane::kControl);
+        if (node != context_.self)
+          streams = co_await context_.call(node, ListStreamsRequest{group_}, kPatience, Lane::kControl);
       } catch (const Error& error) {
         spdlog::warn("a log is adopted without any records that only {} has: {}", node, error.what());
       }
@@ -52,7 +55,9 @@ class Search {
         if (held.extent.last > tail_.end.position) copies_.push_back({node, held});
       }
     });
-    std::ranges::sort(copies_, std::greater(), [](const Copy& copy) { return std::tuple(copy.held.epoch, copy.held.extent.last, copy.node); });
+    std::ranges::sort(copies_, std::greater(), [](const Copy& copy) {
+      return std::tuple(copy.held.epoch, copy.held.extent.last, copy.node);
+    });
   }
 
   // An epoch that was only prepared has just its opening. So has one that was chosen and soon replaced, but
@@ -134,7 +139,8 @@ class Search {
 
 std::vector<HeldStream> list_streams(const Journal& journal, GroupId group) {
   std::vector<HeldStream> streams;
-  for (auto next = journal.streams().lower_bound({group}); next != journal.streams().end() && next->first.group == group; ++next)
+  for (auto next = journal.streams().lower_bound({group});
+       next != journal.streams().end() && next->first.group == group; ++next)
     streams.push_back({next->first.epoch, next->second, journal.identity(next->first)});
   return streams;
 }
@@ -144,11 +150,13 @@ Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, Grou
   co_return co_await search.run();
 }
 
-Task<GroupState> end_inherited_tail(LogContext& context, GroupId group, std::vector<LogSpan> spans, GroupState released) {
+Task<GroupState> end_inherited_tail(LogContext& context, GroupId group, std::vector<LogSpan> spans,
+                                    GroupState released) {
   GroupState end = std::move(released);
   for (const LogSpan& span : spans) {
     while (end.position < span.last) {
-      const std::vector<Record> records = co_await read_span(context, group, span, std::max(span.first, end.position + 1), kBytesAtOnce);
+      const std::vector<Record> records =
+          co_await read_span(context, group, span, std::max(span.first, end.position + 1), kBytesAtOnce);
       if (records.empty()) break;
       for (const Record& record : records) end.apply(record);
     }

@@ -30,6 +30,7 @@ Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, Grou
 
 // Where the first epoch of such a log begins: after what can still be read of its spans, and in a gap, since
 // nothing shows that they are all there was.
-Task<GroupState> end_inherited_tail(LogContext& context, GroupId group, std::vector<LogSpan> spans, GroupState released);
+Task<GroupState> end_inherited_tail(LogContext& context, GroupId group, std::vector<LogSpan> spans,
+                                    GroupState released);
 
 }  // namespace varve

@@ -168,9 +168,10 @@ class RunningLogService : public LogService {
   void serve_peers(RpcServer& server) {
     serve_copies<SealRequest, IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest,
                  TrimRequest>(server);
-    server.handle<ListStreamsRequest>({Role::kNode}, [this](Identity, ListStreamsRequest request) -> Task<std::vector<HeldStream>> {
-      co_return list_streams(context_.journal, request.group);
-    });
+    server.handle<ListStreamsRequest>(
+        {Role::kNode}, [this](Identity, ListStreamsRequest request) -> Task<std::vector<HeldStream>> {
+          co_return list_streams(context_.journal, request.group);
+        });
     server.handle<OpenRequest>({Role::kNode},
                                [this](Identity caller, OpenRequest request) -> Task<OpenReply> {
                                  const StreamId stream = request.stream;

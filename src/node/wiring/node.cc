@@ -67,7 +67,7 @@ class WiredNode : public Node {
                    parts.refresh),
         collector_(Collector::start(
             {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, link_, rpc_, server_, parts.collect})),
-        roll_call_(kv_, *directory_, parts.bucket.store),
+        roll_call_(kv_, parts.bucket.store),
         credentials_(
             kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); },
             [this] { return logs_->is_time_agreed(); }),
