@@ -33,7 +33,8 @@ void lose_etcd(uint64_t seed, size_t wiped) {
     co_await sleep_for(5s);
     const Timestamp unprotected = runtime().wall_time();
     co_await await_job(site.admin, AdoptRequest{}, kPatience);
-    co_await site.admin.call_leader("g", WaitShippedRequest{.patience = kPatience}, 2 * kPatience);
+    const WaitShippedRequest wait{.patience = kPatience, .until = points.back().time};
+    co_await site.admin.call_leader("g", wait, 2 * kPatience);
     for (const KnownPoint& point : points) co_await site.expect_exact(point);
     const KnownPoint later{"g", unprotected};
     EXPECT_EQ(co_await failure_of(site.expect_exact(later)), ErrorCode::kInGap);
