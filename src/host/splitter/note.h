@@ -142,6 +142,9 @@ struct Note {
 
   std::vector<UsedClaim> used_claims;  // The last few, the oldest first. A note of 0.4.0 has only `claim`.
 
+  bool is_part_of_device =
+      false;  // The primary is larger than `size`, and only a resize makes the volume grow.
+
   // Returns whether that changes anything.
   bool forbid_going_alone() {
     const bool could_bypass = std::exchange(may_bypass, false);
