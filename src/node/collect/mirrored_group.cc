@@ -60,7 +60,7 @@ Task<bool> complete_from_nodes(const Collector::Parts& parts, Timeline timeline)
     tried += (lost -= tried);
     bool has_found_any = false;
     co_await for_each_object(lost, kObjectsAtOnce, [&](ObjectId id) -> Task<> {
-      if (co_await put_back_from_nodes(parts, id, timeline_key(id))) has_found_any = true;
+      if (co_await put_back_from_nodes(parts, timeline_key(id))) has_found_any = true;
     });
     if (!has_found_any) co_return false;
   }
