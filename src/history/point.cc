@@ -197,7 +197,18 @@ Task<Timestamp> resolve_in_store(Source& source, Point point) {
                 nearest_points(newest, catalogue->state, {}));
   }
   co_await check_clock(source, *catalogue, point, time, catalogue->state);
-  co_await check_against(source, *catalogue, time, catalogue->state, true);
+  std::exception_ptr refusal;
+  try {
+    co_await check_against(source, *catalogue, time, catalogue->state, true);
+    co_return time;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotRetained) throw;
+    refusal = std::current_exception();
+  }
+  const auto kept = co_await source.look_back_for(time);
+  if (kept == catalogue) std::rethrow_exception(refusal);
+  for (const GroupState* state : {&catalogue->state, &kept->state})
+    co_await check_against(source, *kept, time, *state, true);
   co_return time;
 }
 

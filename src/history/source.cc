@@ -4,8 +4,10 @@
 
 #include "protocol/deleted_groups.h"
 #include "protocol/new_vouches.h"
+#include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/layout.h"
 #include "stored/format/outages.h"
+#include "stored/timeline/retention.h"
 
 namespace varve {
 namespace {
@@ -166,7 +168,23 @@ Task<std::shared_ptr<const Catalogue>> Source::reload() {
   Catalogue loaded =
       co_await (cluster_ == nullptr ? find_catalogue(archive_.bucket, group_) : ask_and_hold());
   check_same_group(loaded.group.id);
-  if (!catalogue_ || loaded.sequence >= catalogue_->sequence) use(std::move(loaded));
+  if (looks_back_) {
+    if (!only_.empty()) loaded.state.judge_only(only_);
+    live_ = std::move(loaded.state);  // It has the gaps that were found since.
+  } else if (!catalogue_ || loaded.sequence >= catalogue_->sequence) {
+    use(std::move(loaded));
+  }
+  co_return catalogue_;
+}
+
+Task<std::shared_ptr<const Catalogue>> Source::look_back_for(Timestamp moment) {
+  const auto newest = co_await catalogue();
+  if (cluster_ != nullptr || moment >= newest->timeline.all_since) co_return newest;
+  std::optional<Catalogue> kept = co_await find_kept_catalogue(archive_.bucket, newest->group, moment);
+  if (!kept) co_return newest;
+  live_ = GroupState(newest_state());
+  use(*std::move(kept));
+  looks_back_ = true;
   co_return catalogue_;
 }
 
@@ -194,6 +212,7 @@ const GroupState& Source::newest_state() const {
 }
 
 void Source::use(Catalogue catalogue) {
+  looks_back_ = false;
   for (const std::string& host : given_up_) {
     catalogue.state.withheld.erase(host);
     for (auto& [id, volume] : catalogue.state.volumes) {

@@ -49,6 +49,10 @@ class Source {
   // Loads the newest. Throws kNotFound if the group has been deleted, also if its name is in use again.
   Task<std::shared_ptr<const Catalogue>> reload();
 
+  // From the store alone: for a moment that has expired. If a mirror has kept a catalogue that retains it,
+  // the source stays on that one from now on. Returns the catalogue that it is on.
+  Task<std::shared_ptr<const Catalogue>> look_back_for(Timestamp moment);
+
   // The first load, and then `work`. From the store alone, that begins on the catalogue that is likely to be
   // the newest. If it is not, `work` is cancelled and run again, so it must have no effect but its result.
   Task<> load_for(std::function<Task<>()> work);
@@ -105,6 +109,7 @@ class Source {
   std::shared_ptr<const Catalogue> catalogue_;
   std::vector<std::string> given_up_;
   std::vector<std::string> only_;  // Empty for all.
+  bool looks_back_ = false;
   bool outlasts_gaps_ = false;
   std::optional<GroupState> live_;
   std::optional<Timestamp> unjudged_after_;

@@ -11,6 +11,7 @@
 #include "node/collect/mirrored_group.h"
 #include "node/collect/roots.h"
 #include "protocol/ship_messages.h"
+#include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/skipping.h"
 
 namespace varve {
@@ -139,6 +140,7 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   co_await bucket.store.put(std::string(kMovedKey), {old_stamps}, Urgency::kMetadata);
   co_await parallel_for(groups.size(), kGroupsAtOnce,
                         [&](size_t index) { return groups[index].join(parts, owner.era); });
+  co_await drop_kept_catalogues(bucket, Timestamp::max());
   co_await renew_pinned_timelines(kv);
   co_await give_up_lost_commits(parts);
   co_await outnumber_roster(kv, bucket, owner.era);

@@ -4,6 +4,7 @@
 
 #include "node/mirror/sweep.h"
 #include "stored/catalogue/envelope.h"
+#include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/skipping.h"
 
 namespace varve::mirror {
@@ -273,6 +274,13 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   // An adopter's era must lie above this catalogue's.
   co_await (claim_.note().owners.contains(next.sequence / kEraLength) ? claim_.confirm()
                                                                       : claim_.copy_labels());
+  if (replaces_history) {
+    co_await drop_kept_catalogues(route_.to, Timestamp::max(), held.group);
+  } else if (!held.deleted && (next.timeline.all_since != held.timeline.all_since ||
+                               next.timeline.points != held.timeline.points)) {
+    co_await keep_catalogue(route_.to, held,
+                            earliest_and_latest_now(route_.to.store).second + claim_.note().delete_after);
+  }
   group.is_loaded = false;
   co_await publish_skipping(route_.to, catalogue_series(route_.to, name), held.sequence, next.sequence,
                             encode(next));
@@ -370,6 +378,7 @@ Task<> Service::audit() {
   for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
   unproven_.clear();
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
+  co_await drop_kept_catalogues(route_.to, earliest_and_latest_now(route_.to.store).first);
   const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
   deleted_objects_ += deleted;
   co_await claim_.prune_notes();

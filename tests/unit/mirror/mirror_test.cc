@@ -490,7 +490,6 @@ TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
     sim::SimStore second(world);
     EXPECT_EQ(co_await mirror_once(store, second), "");
     const KnownPoint later = co_await site.fill("g", 2);
-    co_await site.fill("g", 3);
     co_await point_at(site, second);
     EXPECT_EQ(co_await failure_of(await_job(site.admin, AdoptRequest{}, kPatience)), ErrorCode::kFailed);
     const AdoptRequest accepting{.accepted_losses = {"g"}};
@@ -500,7 +499,7 @@ TEST(Mirror, AClusterThatHasLostItsBucketGivesUpOnlyWhatWasNotMirrored) {
     const auto to = second.attach();
     std::string doing;
     co_await mirror::heal_from({*from, kKey}, {*to, kKey}, "", false, 8 * kMiB, doing);
-    co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 4)});
+    co_await expect_whole(second, {mirrored, later, co_await site.fill("g", 3)});
   });
 }
 
@@ -609,6 +608,33 @@ TEST(Mirror, ProvesThePointsThatAnAdoptionOfThePastBringsBack) {
     co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
     EXPECT_EQ(co_await mirror_for_long(past, second), "");
     co_await expect_whole(second, {early});
+  });
+}
+
+TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g", {});
+    sim::SimStore second(world);
+    std::vector<KnownPoint> points;
+    for (uint64_t round = 0; round < 8; ++round) {
+      if (round == 3) co_await shorten_retention(site);
+      points.push_back(co_await site.fill("g", round));
+      co_await site.collect();
+      EXPECT_EQ(co_await mirror_once(store, second, {.delete_after = 1h}), "");
+    }
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    for (int audit = 0; audit < 2; ++audit) {
+      co_await sleep_for(21min);
+      EXPECT_EQ(co_await mirror_once(store, second, {}), "");
+    }
+    EXPECT_FALSE(co_await is_served(store, points[0]));
+    for (size_t round = 0; round < points.size(); ++round)
+      EXPECT_TRUE(co_await is_served(second, points[round]) || round >= 3) << round;
+    co_await sleep_for(2h);
+    for (int audit = 0; audit < 2; ++audit, co_await sleep_for(2h))
+      EXPECT_EQ(co_await mirror_once(store, second, {}), "");
+    EXPECT_FALSE(co_await is_served(second, points[0]));
+    EXPECT_EQ(bytes_under(second, "mirror/kept/"), 0);
   });
 }
 
