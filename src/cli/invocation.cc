@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "base/runtime/offload.h"
+#include "stored/catalogue/authentic.h"
 
 namespace varve::cli {
 namespace {
@@ -70,7 +71,9 @@ Bucket Invocation::open_kit(const std::filesystem::path& kit) {
   const StoreConfig store = load_recovery_kit(kit, options_.settings);
   S3Store& present = open_following(store, kit);
   if (options_.as_of)
-    return {past_stores_.emplace_back(present, *options_.as_of), store.encryption_key.value()};
+    return {
+        past_stores_.emplace_back(present, *options_.as_of, authenticator_for(store.encryption_key.value())),
+        store.encryption_key.value()};
   return {present, store.encryption_key.value()};
 }
 

@@ -1,5 +1,7 @@
 #include "clients/s3/past_store.h"
 
+#include <algorithm>
+
 #include "base/util/error.h"
 
 namespace varve {
@@ -10,6 +12,26 @@ constexpr size_t kMostIds = 100'000;
 Error unchangeable() { return {ErrorCode::kDenied, "the bucket's past can only be read"}; }
 
 }  // namespace
+
+Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
+                                          const Authenticator& authenticate) {
+  const auto is_candidate = [&](const ObjectVersion& each) {
+    return !each.is_marker && each.written <= time;
+  };
+  const ObjectVersion* by_date = history.at(time);
+  if (by_date == nullptr || !authenticate || std::ranges::count_if(history.versions, is_candidate) == 1)
+    co_return by_date;
+  const ObjectVersion* fullest = nullptr;
+  for (const ObjectVersion& version : history.versions) {
+    if (!is_candidate(version) || (fullest != nullptr && version.size <= fullest->size)) continue;
+    const auto content = co_await store.read({history.key, version.id}, {}, Urgency::kData);
+    if (!content) continue;
+    const Authenticity verdict = co_await authenticate(history.key, *content);
+    if (verdict == Authenticity::kOurs) co_return &version;
+    if (verdict == Authenticity::kOursButMayBePartial) fullest = &version;
+  }
+  co_return fullest != nullptr ? fullest : by_date;
+}
 
 Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urgency urgency) {
   std::optional<std::string> id;
@@ -26,7 +48,7 @@ Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urg
     if (found.versions.empty()) {
       if (const auto shown = co_await store_.find_unlisted(key)) found.versions = {*shown};
     }
-    const ObjectVersion* version = found.at(time_);
+    const ObjectVersion* version = co_await choose_version(store_, found, time_, authenticate_);
     if (version == nullptr) co_return std::nullopt;
     id = version->id;
     if (ids_.size() >= kMostIds) ids_.clear();

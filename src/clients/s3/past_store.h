@@ -7,9 +7,19 @@
 
 namespace varve {
 
+// Anyone can cut an object short between two of its blocks, or copy a hollowed pack over the whole one.
+enum class Authenticity : uint8_t { kForged, kOursButMayBePartial, kOurs };
+using Authenticator = std::function<Task<Authenticity>(std::string key, Bytes content)>;
+
+// As KeyHistory::at(). But a writer can choose a version's date on some stores, so where several are that
+// old, it reads them, and prefers one that authenticates.
+Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
+                                          const Authenticator& authenticate);
+
 class PastStore : public ObjectStore {
  public:
-  PastStore(VersionedStore& store, Timestamp time) : store_(store), time_(time) {}
+  PastStore(VersionedStore& store, Timestamp time, Authenticator authenticate = {})
+      : store_(store), time_(time), authenticate_(std::move(authenticate)) {}
 
   // The first read of a key takes a listing more.
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
@@ -26,6 +36,7 @@ class PastStore : public ObjectStore {
 
   VersionedStore& store_;
   Timestamp time_;
+  Authenticator authenticate_;
   std::map<std::string, std::string> ids_;  // By key.
 };
 

@@ -14,6 +14,7 @@
 #include "node/collect/start_over.h"
 #include "node/collect/versions.h"
 #include "node/lock/put_back.h"
+#include "stored/catalogue/authentic.h"
 
 namespace varve {
 namespace {
@@ -179,7 +180,9 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   }
   if (as_of) co_await require_versions(parts.options.versions);
   std::optional<PastStore> past;
-  const Bucket source{as_of ? past.emplace(*parts.options.versions, *as_of) : bucket.store, bucket.key};
+  const Bucket source{
+      as_of ? past.emplace(*parts.options.versions, *as_of, authenticator_for(bucket.key)) : bucket.store,
+      bucket.key};
   const LastOwner last = co_await find_last_owner(source);
   owner = co_await load_owner(kv);
   const bool is_ours = as_of ? owner.value.adopting : last.label.cluster == owner.value.cluster;

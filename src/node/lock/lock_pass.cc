@@ -33,8 +33,9 @@ class Pass {
       } else if (!is_hint) {
         // Nothing but a read would tell which version is ours, and which has been written over it.
         for (const ObjectVersion& version : history.versions) {
-          if (!version.is_marker && is_due(version))
-            due.push_back({{history.key, version.id}, until(version, pass_.began)});
+          if (version.is_marker || !is_due(version)) continue;
+          due.push_back({{history.key, version.id}, until(version, pass_.began)});
+          if (!oldest_ || version.written < oldest_->second.written) oldest_ = {history.key, version};
         }
       }
     }
@@ -50,6 +51,26 @@ class Pass {
     for (const uint64_t writer : pass_.needed.writers()) {
       const std::vector<PackId> ids = pass_.needed.of_writer(writer);
       co_await parallel_for(ids.size(), kRenewalsAtOnce, [&](size_t i) { return lock_by_id(ids[i]); });
+    }
+  }
+
+  Task<> require_date_kept() {
+    if (!oldest_) co_return;
+    const auto [key, before] = *oldest_;
+    bool is_redated = false;
+    co_await store_.list_versions(key, Urgency::kMetadata, [&](std::vector<KeyHistory> page) -> Task<> {
+      for (const KeyHistory& history : page) {
+        const auto same = std::ranges::find(history.versions, before.id, &ObjectVersion::id);
+        if (history.key == key && same != history.versions.end())
+          is_redated = same->written != before.written;
+      }
+      co_return;
+    });
+    if (is_redated) {
+      throw Error(
+          ErrorCode::kFailed,
+          "this store gives a version a new date when its lock is renewed, so `--as-of` cannot read its "
+          "past. Keep a mirror instead, or move to a store that keeps the date");
     }
   }
 
@@ -146,6 +167,7 @@ class Pass {
   VersionedStore& store_;
   LockPass pass_;
   LockTally tally_;
+  std::optional<std::pair<std::string, ObjectVersion>> oldest_;  // Of those that it renews.
   size_t unlisted_ = 0;
   std::string an_unlisted_;
   size_t refusals_ = 0;
@@ -159,6 +181,7 @@ Task<LockTally> run_lock_pass(VersionedStore& store, Key key, LockPass pass) {
   Pass running(store, std::move(pass));
   co_await list_own_versions(store, key, std::bind_front(&Pass::take, &running));
   co_await running.lock_unlisted();
+  co_await running.require_date_kept();
   co_return running.finish();
 }
 

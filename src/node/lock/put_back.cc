@@ -1,21 +1,22 @@
 #include "node/lock/put_back.h"
 
 #include "base/runtime/scope.h"
+#include "stored/catalogue/authentic.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kCopiesAtOnce = 32;
 
-Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timestamp time,
-                     const std::string& spared, const BeforeChanging& before_changing) {
+Task<> put_back_page(VersionedStore& store, Authenticator authenticate, std::vector<OwnHistory> page,
+                     Timestamp time, const std::string& spared, const BeforeChanging& before_changing) {
   std::vector<OwnKey> hidden;
   std::vector<std::string> later;
   std::vector<VersionName> markers;
   std::vector<VersionName> overwritten;
   for (const auto& [own, history] : page) {
     if (history.key == spared) continue;
-    const ObjectVersion* wanted = history.at(time);
+    const ObjectVersion* wanted = co_await choose_version(store, history, time, authenticate);
     if (wanted == nullptr && own.kind == OwnKey::Kind::kRevocations) {  // None is ever taken back.
       for (const ObjectVersion& version : history.versions) wanted = version.is_marker ? wanted : &version;
     }
@@ -47,7 +48,7 @@ Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timest
 Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared,
                 BeforeChanging before_changing) {
   co_await list_own_versions(store, key, [&](std::vector<OwnHistory> page) {
-    return put_back_page(store, std::move(page), time, spared, before_changing);
+    return put_back_page(store, authenticator_for(key), std::move(page), time, spared, before_changing);
   });
 }
 

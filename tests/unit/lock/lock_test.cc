@@ -6,8 +6,11 @@
 #include "node/lock/lock_pass.h"
 #include "node/lock/lock_schedule.h"
 #include "node/lock/put_back.h"
+#include "stored/catalogue/authentic.h"
+#include "stored/catalogue/envelope.h"
 #include "stored/catalogue/writer_id.h"
 #include "stored/pack/pack_file.h"
+#include "stored/timeline/objects.h"
 #include "unit/lock/locked_bucket.h"
 #include "world/failure.h"
 #include "world/world.h"
@@ -152,6 +155,35 @@ TEST_F(LockTest, RevocationsStayLockedAndAreNeverTakenBack) {
     co_await rob();
     co_await put_back(bucket_, key_, before, "");
     for (const std::string& key : keys) EXPECT_EQ(bucket_.shown(key), "ours");
+  });
+}
+
+TEST_F(LockTest, AStoreThatDatesAVersionAnewFailsThePass) {
+  run([&]() -> Task<> {
+    bucket_.put(pack(0), "ours");
+    bucket_.redates = true;
+    co_await sleep_for(1min);
+    EXPECT_EQ(co_await failure_of(pass()), ErrorCode::kFailed);
+  });
+}
+
+TEST_F(LockTest, ThePastHasTheVersionsThatAuthenticateWhateverTheirDates) {
+  run([&]() -> Task<> {
+    const ObjectId id = parse_pack_key(pack(0)).value();
+    const Bytes block(std::string(3000, 'x'));
+    const std::string first(seal_block(key_, id, 0, block, false).text());
+    const std::string layer = first + std::string(seal_block(key_, id, first.size(), block, false).text());
+    const std::map<std::string, std::string> ours = {
+        {timeline_key(id), layer}, {"owners/0", std::string(wrap(key_, "owners/0", block).text())}};
+    for (const auto& [key, content] : ours) {
+      for (const std::string& each : {std::string("before"), content, first, content + "more", std::string()})
+        bucket_.put(key, each);
+    }
+    PastStore past(bucket_, bucket_.time(), authenticator_for(key_));
+    for (const auto& [key, content] : ours)
+      EXPECT_TRUE((co_await past.get(key, Urgency::kData)).value().text() == content) << key;
+    co_await put_back(bucket_, key_, bucket_.time(), "");
+    for (const auto& [key, content] : ours) EXPECT_TRUE(bucket_.shown(key) == content) << key;
   });
 }
 

@@ -79,6 +79,7 @@ class LockedBucket : public VersionedStore {
   Task<> lock(VersionName name, Timestamp until, bool /*is_governance*/) override {
     ++lock_calls;
     if (name.key == refused) throw Error(ErrorCode::kDenied, "not that one");
+    if (redates) find(name)->version.written = time();
     find(name)->locked_until = std::max(find(name)->locked_until, until);
     co_return;
   }
@@ -88,6 +89,7 @@ class LockedBucket : public VersionedStore {
   std::map<std::string, std::vector<Stored>> keys;  // The newest first.
   size_t lock_calls = 0;
   std::string refused;
+  bool redates = false;  // A version whose lock is set, as SeaweedFS does.
 
  private:
   void add(const std::string& key, Bytes content, bool is_marker) {
