@@ -19,3 +19,12 @@ Each list that could not be read is tried again about once a minute, for as long
 `RevocationArchive.AListThatWasWithheldIsReadOnceItIsBack`. One read a minute from each node for each such list. While the store withholds a list and etcd has forgotten it, its revocations do not hold, as in any outage of the store at a recovery.
 
 `KnownIssue.WithheldRevocationListIsNeverReadAgain` shows what is left, and is expected to fail.
+
+## Failing closed
+
+After a recovery, a revoked person still got in for as long as the store withheld the list, or refused listings.
+
+etcd now notes when a node has listed and read the lists. In an adopted cluster without that note, a node shuts out each person whose certificate etcd does not list. A renewal lists one, so it serves as the operator's word, and the cluster file is never shut out.
+Hosts and nodes are still let in: shutting them out would stop every application for one object. A node learns of the adoption at its next attempt, which can be a few seconds later.
+
+The test is `Revocation.AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn`.

@@ -73,9 +73,15 @@ std::string full_name(const CLI::App& command) {
 }
 
 std::string summarise(const CLI::App& command) {
-  const auto given = command.get_options(
-      [](const CLI::Option* option) { return option->get_positional() && option->count() > 0; });
-  return command.get_name() + (given.empty() ? "" : " " + given.front()->results().front());
+  const auto given = command.get_options([](const CLI::Option* option) {
+    return (option->get_positional() || option->get_name() == "--all") && option->count() > 0;
+  });
+  std::string summary = command.get_name();
+  for (const CLI::Option* option : given) {
+    if (!option->get_positional()) summary += " " + option->get_name();
+    if (option->get_positional()) summary += fmt::format(" {}", fmt::join(option->results(), " "));
+  }
+  return summary;
 }
 
 std::string describe_stray(const CLI::App& varve) {

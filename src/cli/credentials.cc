@@ -84,6 +84,17 @@ Task<> list_renewed_node(Invocation& invocation, RecordCertificateRequest listin
   co_await invocation.cluster().call_any(listing, kPatience);
 }
 
+// A member's certificate is not listed, and the cluster may be down because it has expired.
+Task<> audit_renewed_member(Invocation& invocation, CertificateFacts facts) {
+  const RecordAuditRequest entry{.action = "issue-certificate",
+                                 .detail = fmt::format("etcd {} {}", facts.subject.name, facts.serial)};
+  try {
+    co_await invocation.cluster().call_any(entry, 3s);
+  } catch (const Error& error) {
+    spdlog::warn("the audit log lacks this renewal: {}", error.what());
+  }
+}
+
 Task<> renew(Invocation& invocation, const Options& options) {
   const Config old = load_foreign_config(options.file);
   const Config config = renew_certificates(invocation.config(), old, options.valid);
@@ -96,11 +107,14 @@ Task<> renew(Invocation& invocation, const Options& options) {
     co_await invocation.cluster().call_any(listing, kPatience);
   } else if (!is_etcd) {
     co_await list_renewed_node(invocation, listing);
+  } else {
+    co_await audit_renewed_member(invocation, inspect_certificate(certificate));
   }
   save_config(options.file, config, "Renewed by `varve credentials renew`. Keep it secret.");
   print_file(invocation, options.file, certificate,
-             is_server ? "Copy it back, and restart its service; one machine at a time."
-                       : "Copy it back: a running splitter picks it up by itself.");
+             parse_role(inspect_certificate(certificate).subject.role) == Role::kNode
+                 ? "Copy it back, and restart its service; one machine at a time."
+                 : "Copy it back: a running splitter picks it up by itself.");
 }
 
 Task<> revoke(Invocation& invocation, const Options& options) {

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "config/enrolment.h"
 #include "config/text.h"
+#include "node/access/audit_log.h"
 #include "node/etcd/member_list.h"
 
 namespace varve::cli {
@@ -98,6 +99,8 @@ Task<> add(Invocation& invocation, const Options& options) {
   Config config = enrol_etcd_member(cluster, members.size() - 1);
   // Its config does not list it, so it never takes itself for a founder.
   set_addresses(config.etcd, list.value.voters());
+  co_await record_in_etcd(etcd, invocation.identity(), "add-etcd-member",
+                          endpoint + " " + inspect_certificate(config.etcd.credentials.certificate).serial);
   co_await store_members(etcd, list);
   update_cluster_file(invocation, list.value);
   save_config(file, config, "For `varve etcd`, as /etc/varve/etcd.toml.");
@@ -146,6 +149,7 @@ Task<> remove(Invocation& invocation, const Options& options) {
   if (leaving == members.end())
     throw Error(ErrorCode::kNotFound, "etcd has no member at {}: see `varve etcd list`", endpoint);
   if (leaving->state == State::kVoting) co_await require_spare(etcd, list.value, *leaving);
+  co_await record_in_etcd(etcd, invocation.identity(), "remove-etcd-member", endpoint);
   // First, or its supervisor would start it again, and it would join as a new member.
   leaving->state = State::kLeaving;
   co_await store_members(etcd, list);

@@ -316,6 +316,34 @@ def test_tls_refuses_a_revoked_client_and_silent_ones_keep_nobody_out(shared_lab
     assert "ca-crl.pem" in run(VARVE, *command, env=env, expect=2).stderr
 
 
+def test_tls_refuses_the_clients_of_a_revoked_authority(shared_lab, folder):
+    shared_lab.create_group("branch")
+    ours, branch = make_certificates(folder / "ours"), folder / "branch"
+    shutil.copytree(ours, branch)
+    as_authority = ("openssl", "req", "-x509", "-subj", "/CN=branch", "-key", "client-key.pem")
+    run(*as_authority, "-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-out", "client-cert.pem", cwd=branch)
+    revoke_client(branch)
+    for part in ("cert", "key"):
+        (branch / f"client-{part}.pem").rename(branch / f"ca-{part}.pem")
+    issue(branch, "client")
+    with (branch / "client-cert.pem").open("a") as chain:
+        chain.write((branch / "ca-cert.pem").read_text())
+    shutil.copy(ours / "ca-cert.pem", branch)
+    revocation = (branch / "ca-crl.pem").rename(folder / "ca-crl.pem")
+    port = free_port()
+    command = protect_at(shared_lab, "branch/v", f"127.0.0.1:{port}", "--tls-certificates", ours)
+    env = shared_lab.env_with(shared_lab.host_config)
+
+    def connect_to_a_new_splitter():
+        with NbdServer(VARVE, *command, address=port, volumes=[], log=folder / "host.log", env=env):
+            connect(f"nbds://127.0.0.1:{port}/branch/v", set_tls_certificates=str(branch)).shutdown()
+
+    connect_to_a_new_splitter()
+    shutil.copy(revocation, ours)
+    with pytest.raises(nbd.Error):
+        connect_to_a_new_splitter()
+
+
 def assert_tls_is_demanded_and_closed_properly(port, certificates):
     def ask(connection, option, body=b""):
         connection.sendall(struct.pack(">QII", OPTION_MAGIC, option, len(body)) + body)

@@ -212,6 +212,9 @@ bool HttpTransfer::stalled() const {
 void HttpTransfer::finish(CURLcode code) {
   HttpResponse response{.outcome = outcome_of(code, sendings_ != 0)};
   if (code != CURLE_OK) response.problem = problem_[0] != 0 ? problem_.data() : curl_easy_strerror(code);
+  // libcurl quotes a malformed one, with its password.
+  if (!link_.options.proxy.empty() && response.problem.starts_with("Unsupported proxy"))
+    response.problem = "store.proxy is not a URL like http://USER:PASSWORD@HOST:PORT";
   long status = 0;
   curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
   response.status = static_cast<int>(status);

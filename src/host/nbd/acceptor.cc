@@ -156,7 +156,7 @@ std::unique_ptr<TlsContext> load_tls(const ServerOptions& options) {
       if (X509_load_crl_file(X509_STORE_add_lookup(trusted, X509_LOOKUP_file()), list.c_str(),
                              X509_FILETYPE_PEM) <= 0)
         throw Error(ErrorCode::kUsage, "{} is not a revocation list in PEM", list.string());
-      X509_STORE_set_flags(trusted, X509_V_FLAG_CRL_CHECK);
+      X509_STORE_set_flags(trusted, X509_V_FLAG_CRL_CHECK | X509_V_FLAG_CRL_CHECK_ALL);
       // As for QEMU, a list only revokes. One that has grown old, or is of another authority, shuts nobody
       // out.
       tls->set_verify_callback([](bool is_sound, asio::ssl::verify_context& context) {

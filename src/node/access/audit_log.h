@@ -10,6 +10,9 @@
 
 namespace varve {
 
+// For what is done while no node serves, or without one.
+Task<> record_in_etcd(Kv& kv, Identity who, std::string action, std::string detail);
+
 class AuditLog {
  public:
   AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server);
@@ -18,6 +21,7 @@ class AuditLog {
   Task<> record(Identity who, std::string action, std::string detail);
 
  private:
+  std::string add(Identity who, std::string action, std::string detail);  // Returns its key.
   Task<> store_pending();
   Task<> keep_pending();
   Task<> load_pending();

@@ -183,6 +183,10 @@ bool CredentialList::is_revoked(const Identity& holder) const {
 
 bool CredentialList::is_shut_out(const Identity& peer) const {
   const bool is_person = peer.role != Role::kNode && peer.role != Role::kHost;
+  // After a recovery etcd lists only those whom the operator has enrolled or renewed since.
+  if (is_person && peer.name != kFounder && archive_ && archive_->may_lack_some() &&
+      find(peer.serial) == nullptr)
+    return true;
   return is_revoked(peer) || (is_person && peer.expires < runtime().wall_time());
 }
 
@@ -287,20 +291,29 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
     throw Error(ErrorCode::kUsage, "a token is valid for more than 0s, and at most 730d");
   }
   co_await drop_expired_tokens();
-  const size_t held = std::ranges::count_if(known_.all(), [&](const auto& entry) {
-    const Credential& credential = entry.second;
-    return credential.kind == CredentialKind::kToken && credential.holder.name == caller.name &&
-           !credential.revoked;
-  });
-  if (held >= kMostTokensEach) {
-    throw Error(ErrorCode::kFailed, "{} has {} tokens: let some expire, or have them revoked", caller.name,
-                held);
-  }
+  const auto is_held = [&](const Credential& each) {
+    return each.kind == CredentialKind::kToken && each.holder.name == caller.name && !each.revoked;
+  };
+  const Error too_many(ErrorCode::kFailed, "{} has {} tokens: let some expire, or have them revoked",
+                       caller.name, kMostTokensEach);
+  if (std::cmp_greater_equal(std::ranges::count_if(std::views::values(known_.all()), is_held),
+                             kMostTokensEach))
+    throw Error(too_many);
   const Credential token{request.id,
                          CredentialKind::kToken,
                          {request.role, caller.name, caller.serial, caller.expires},
                          cluster_time_() + request.lifetime};
   co_await record(token);
+  // Others may have been made meanwhile, through any node. Those that etcd had first stand.
+  KvListing listing = co_await kv_.list(credential_key(""));
+  std::erase_if(listing.entries,
+                [&](const KvEntry& entry) { return !is_held(peek<Credential>(entry.value)); });
+  std::ranges::sort(listing.entries, {}, &KvEntry::revision);
+  if (std::ranges::count(listing.entries | std::views::drop(kMostTokensEach), credential_key(token.id),
+                         &KvEntry::key) > 0) {
+    co_await kv_.commit({.changes = {{credential_key(token.id), std::nullopt}}});
+    throw Error(too_many);
+  }
   co_return token;
 }
 

@@ -8,6 +8,7 @@
 #include "clients/s3/object_refused.h"
 #include "node/access/credential_list.h"
 #include "node/access/stored_revocations.h"
+#include "node/catalogue/ownership.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -21,6 +22,8 @@ constexpr Duration kLongestDeference = 10s;
 
 constexpr Duration kListingPatience = 3s;
 constexpr size_t kListsRead = 8;
+
+constexpr const char* kWereReadKey = "revocations-read";
 
 void merge_one(Credential& into, const Credential& other) {
   into.revoked = into.revoked || other.revoked;
@@ -70,6 +73,7 @@ std::string RevocationArchive::key_of(uint64_t number) const { return revocation
 
 Task<> RevocationArchive::keep_exchanging() {
   co_await exchange();
+  if (!is_settled_) co_return;
   const auto is_revoked = [](const auto& entry) { return entry.second.revoked; };
   do {
     co_await known_.changed().wait_for(kLookEvery);
@@ -87,6 +91,7 @@ Task<> RevocationArchive::exchange() {
   for (const auto& [id, credential] : kept_) {
     if (merge(listed, credential)) co_await give_to_etcd(credential);
   }
+  co_await settle(has_listed_ && unreadable_.empty());
   was_read_.set();
 
   const auto values = std::views::values(listed);
@@ -98,6 +103,15 @@ Task<> RevocationArchive::exchange() {
   co_await bucket_.store.put(
       key, {wrap(bucket_.key, key, encode(std::map<std::string, Credential>(wanted.begin(), wanted.end())))},
       Urgency::kMetadata);
+}
+
+Task<> RevocationArchive::settle(bool has_read_all) {
+  if (!is_settled_) is_settled_ = (co_await kv_.get(kWereReadKey)).has_value();
+  if (!is_settled_ && has_read_all) {
+    co_await kv_.commit({.changes = {{kWereReadKey, encode(true)}}});
+    is_settled_ = true;
+  }
+  may_lack_some_ = !is_settled_ && (co_await load_owner(kv_)).value.era > 0;
 }
 
 Task<Credentials> RevocationArchive::read_all() {

@@ -30,11 +30,15 @@ class RevocationArchive {
   Task<> exchange();
   Task<> wait_until_read() const { return was_read_.get(); }
 
+  // The cluster has adopted its history, but no node has yet been able to list and read the revocations.
+  bool may_lack_some() const { return may_lack_some_; }
+
   // What the bucket has now. It needs no etcd.
   Task<Credentials> read_all();
 
  private:
   Task<> keep_exchanging();
+  Task<> settle(bool has_read_all);
   Task<> read_newest();
   Task<> read_listed();
   Task<bool> read(uint64_t number);
@@ -50,6 +54,8 @@ class RevocationArchive {
   Credentials kept_;  // By the objects up to that one.
   std::set<uint64_t> unreadable_;
   bool has_listed_ = false;
+  bool is_settled_ = false;  // Some node has given etcd all that the bucket had.
+  bool may_lack_some_ = false;
   Promise<> was_read_;
   Semaphore turn_{1};
   Scope tasks_;

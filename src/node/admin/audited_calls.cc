@@ -9,6 +9,7 @@
 #include "protocol/history_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/order_messages.h"
+#include "protocol/origin_messages.h"
 #include "protocol/report_messages.h"
 
 namespace varve {
@@ -61,6 +62,16 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
   record<BucketKeyRequest>(server, audit,
                            [](auto& request, auto&) { return Deed{"read-history", request.purpose}; });
 
+  record<PinOriginRequest>(server, audit, [](auto& request, auto&) {
+    return Deed{"read-history", fmt::format("protect {} from {}/{}@{}", request.user, request.group,
+                                            request.volume, request.point)};
+  });
+  record<CreateBookmarkRequest>(server, audit, [=](auto& request, auto& made) {
+    if (!request.name.starts_with(bookmark_for_host(""))) return Deed{};
+    return Deed{"grant-point",
+                fmt::format("{}@{}, at {}", group(request), request.name, format_time(made.time))};
+  });
+
   record<CreateGroupRequest>(server, audit, [](auto& request, auto&) {
     return Deed{"create-group", request.group.name + ": " + format_policy(request.group.policy)};
   });
@@ -104,15 +115,21 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
     return Deed{"dismiss-alert", fmt::format("{}/{}, raised at {}", group(request), request.volume,
                                              format_time(request.raised))};
   });
-  record<OrderRequest>(server, audit, [=](auto& request, auto& status) {
-    static const std::map<OrderKind, std::string> kActions = {{OrderKind::kRollBack, "rollback"},
-                                                              {OrderKind::kResize, "resize-volume"},
-                                                              {OrderKind::kRepair, "repair-volume"}};
-    const auto action = kActions.find(request.order.kind);
-    if (action == kActions.end() || !status.done) return Deed{};
-    return Deed{action->second, fmt::format("{}/{}{}", group(request), request.volume,
-                                            status.error ? " failed: " + status.message : "")};
-  });
+  record<OrderRequest>(
+      server, audit, [=, repairs = std::set<uint64_t>()](auto& request, auto& status) mutable {
+        static const std::map<OrderKind, std::string> kActions = {{OrderKind::kRollBack, "rollback"},
+                                                                  {OrderKind::kResize, "resize-volume"},
+                                                                  {OrderKind::kRepair, "repair-volume"}};
+        const auto action = kActions.find(request.order.kind);
+        // It goes on if its command is interrupted. A rollback's beginning has its own call.
+        if (request.order.kind == OrderKind::kRepair && !status.done &&
+            repairs.insert(request.order.id).second)
+          return Deed{"begin-repair", group(request) + "/" + request.volume};
+        if (status.done) repairs.erase(request.order.id);
+        if (action == kActions.end() || !status.done) return Deed{};
+        return Deed{action->second, fmt::format("{}/{}{}", group(request), request.volume,
+                                                status.error ? " failed: " + status.message : "")};
+      });
   record<PinBookmarkRequest>(server, audit, [=](auto& request, auto&) {
     return Deed{request.pinned ? "pin-bookmark" : "unpin-bookmark", group(request) + "@" + request.name};
   });

@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "clients/net/protocol_version.h"
+#include "node/access/audit_log.h"
 #include "node/access/credential_list.h"
 #include "node/admin/membership.h"
 #include "node/admin/upgrade_readiness.h"
@@ -53,7 +54,7 @@ class Desk {
             kv, unused_server_, rpc_, directory_, [] { return runtime().wall_time(); },
             [] { return false; }) {
     serve<StandByRequest>({Role::kHost}, std::bind_front(&Desk::hear, this));
-    serve<UpgradeRequest>({Role::kAdmin}, [this](auto, auto request) { return advance(std::move(request)); });
+    serve<UpgradeRequest>({Role::kAdmin}, std::bind_front(&Desk::advance, this));
     serve<DescribeUpgradeRequest>(kViewersAndUp, [this](auto, auto) { return describe(); });
     turn_away<HealthRequest>();
     turn_away<LocateRequest>();
@@ -136,7 +137,7 @@ class Desk {
 
   Task<UpgradeReport> describe() { co_return (co_await survey({})).report; }
 
-  Task<UpgradeReport> advance(UpgradeRequest request) {
+  Task<UpgradeReport> advance(Identity caller, UpgradeRequest request) {
     const auto turn = co_await turn_.acquire();
     if (request.cancels) {
       co_await finish_upgrade(kv_);
@@ -145,6 +146,10 @@ class Desk {
     while (co_await hold_gap_groups(kv_)) co_await sleep_for(kTimeToHearPolicy);
     UpgradeSurvey found = co_await survey(request.without);
     if (found.report.is_switched || found.report.steps_left() > 0) co_return found.report;
+    co_await record_in_etcd(
+        kv_, caller, "begin-upgrade",
+        fmt::format("to {}{}{}", self_.release, request.without.empty() ? "" : ", without ",
+                    fmt::join(request.without, ", ")));
     const std::optional<Error> trouble = co_await attempt(std::move(found.awaited), std::move(request));
     found.report.is_switched = !trouble;
     if (trouble) {

@@ -36,6 +36,36 @@ TEST(Revocation, ReachesANodeWithoutEtcdThroughItsPeersOrTheBucket) {
   }
 }
 
+TEST(Revocation, AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KeyPair authority = create_authority("ours");
+    const std::string pem = issue_certificate(authority, {"bob", "operator", {}}).certificate;
+    const Identity bob{Role::kOperator, "bob", inspect_certificate(pem).serial, Timestamp::max()};
+    const Identity carol{Role::kOperator, "carol", "AB", Timestamp::max()};
+    const auto direct = store.attach();
+    site.machines.at("n1").node->credentials().keep_in({*direct, site.key}, authority.certificate);
+    co_await site.admin.call_any(RecordCertificateRequest{pem}, kPatience);
+    co_await site.admin.rpc().call("n1:1", RevokeRequest{"bob"}, kPatience);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    store.faults().archived.insert(store.objects().lower_bound("revocations/")->first);
+
+    Site recovered(world, store);
+    co_await sleep_for(3s);
+    co_await await_job(recovered.admin, AdoptRequest{}, kPatience);
+    CredentialList& list = recovered.machines.at("n1").node->credentials();
+    list.keep_in({*direct, site.key}, authority.certificate);
+    co_await sleep_for(10s);
+    EXPECT_TRUE(list.is_shut_out(bob));
+    EXPECT_FALSE(list.is_shut_out({Role::kAdmin, "founder", "CD", Timestamp::max()}));
+    store.faults().archived.clear();
+    co_await sleep_for(10s);
+    EXPECT_TRUE(list.is_shut_out(bob));
+    EXPECT_FALSE(list.is_shut_out(carol));
+    recovered.kill("n1");
+  });
+}
+
 TEST(Tokens, ExpireByTheClustersClock) {
   simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");

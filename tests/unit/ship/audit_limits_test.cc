@@ -1,0 +1,59 @@
+// What one holder can do to the audit log and to the list of tokens.
+#include "node/access/audit_log.h"
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+Task<std::vector<AuditEntry>> read_entries(Site& site) {
+  return site.admin.call_any(ReadAuditRequest{}, kPatience);
+}
+
+TEST(Audit, AFloodPushesOutOnlyItsOwnEntries) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto kv = site.kv.attach("admin");
+    co_await parallel_for(20'000, 1000, [&](size_t) {
+      return record_in_etcd(*kv, {Role::kViewer, "vera"}, "issue-token", "");
+    });
+    // One entry in a hundred has the log trimmed.
+    co_await parallel_for(1000, 100, [&](size_t) -> Task<> {
+      co_await site.admin.call_any(RecordAuditRequest{.action = "later"}, kPatience);
+    });
+    const auto entries = co_await read_entries(site);
+    EXPECT_LT(std::ranges::count(entries, "issue-token", &AuditEntry::action), 20'000);
+    EXPECT_EQ(std::ranges::count(entries, "create-group", &AuditEntry::action), 1);
+  });
+}
+
+TEST(Audit, NamesEveryGroupOfALongRestoreAndEachGrant) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    std::string purpose = "restore";
+    for (int group = 100; group < 500; ++group) purpose += fmt::format(" group-{}", group);
+    co_await site.admin.call_any(RecordAuditRequest{.action = "read-history", .detail = purpose}, kPatience);
+    co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "for-host-lab1"}, kPatience);
+    std::string all;
+    for (const AuditEntry& entry : co_await read_entries(site)) all += entry.detail + "\n";
+    for (int group = 100; group < 500; ++group)
+      EXPECT_NE(all.find(fmt::format("group-{}", group)), std::string::npos);
+    EXPECT_NE(all.find("g@for-host-lab1"), std::string::npos);
+  });
+}
+
+TEST(Tokens, ThatAreAskedForAtOnceKeepToTheLimit) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    size_t granted = 0;
+    co_await parallel_for(140, 140, [&](size_t index) -> Task<> {
+      const RecordTokenRequest request{fmt::format("{:X}", index), Role::kViewer, 1h};
+      if (!co_await failure_of(
+              site.admin.rpc().call(fmt::format("n{}:1", 1 + (index % 3)), request, kPatience)))
+        ++granted;
+    });
+    EXPECT_EQ(granted, 100);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
