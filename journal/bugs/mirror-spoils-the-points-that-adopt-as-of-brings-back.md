@@ -20,6 +20,8 @@ The mirror proves only what a catalogue adds to its last one, and judged that by
 
 The whole proof alone would have made the mirror fail for good once it had deleted the fuller pack.
 
+The sweep at first proved each batch of deletions by itself. Audits then seldom ended between the kills of `Mirror.FollowsABusyClusterThroughKillsAndLateRequests`: 47 deletions, against 143 with one proof for the whole sweep.
+
 ## Test and cost
 
 `Mirror.ProvesThePointsThatAnAdoptionOfThePastBringsBack`.

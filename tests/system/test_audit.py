@@ -11,7 +11,11 @@ def test_reads_and_new_rights_are_audited(make_lab):
     lab.protect("wiki/v", "payroll/v")
     member, address = lab.dir / "member.toml", f"127.0.0.1:{free_port()}"
     for words, action, named in (
-        (("restore", "wiki", "payroll", "--at=latest", "--to", lab.dir / "out"), "read-history", "wiki payroll"),
+        (
+            ("restore", "wiki", "payroll", "--at=latest", "--to", lab.dir / "out"),
+            "read-history",
+            "wiki payroll",
+        ),
         (("bookmark", "create", "payroll", "for-host-lab1"), "grant-point", "payroll@for-host-lab1"),
         (("etcd", "add", address, "-o", member), "add-etcd-member", address),
         (("credentials", "renew", member), "issue-certificate", "etcd4"),

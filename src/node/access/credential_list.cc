@@ -168,7 +168,7 @@ Task<> CredentialList::wait_for_archive() {
 }
 
 void CredentialList::keep_in(Bucket bucket, const std::string& authority) {
-  archive_.emplace(kv_, known_, bucket, inspect_certificate(authority).serial);
+  archive_.emplace(kv_, known_, bucket, inspect_certificate(authority).serial, has_adopted);
 }
 
 Task<> CredentialList::wait_until_loaded() { return known_.wait_until_loaded(); }
@@ -292,7 +292,8 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
   }
   co_await drop_expired_tokens();
   const auto is_held = [&](const Credential& each) {
-    return each.kind == CredentialKind::kToken && each.holder.name == caller.name && !each.revoked;
+    return each.kind == CredentialKind::kToken && each.holder.name == caller.name && !each.revoked &&
+           has_live_maker(each);
   };
   const Error too_many(ErrorCode::kFailed, "{} has {} tokens: let some expire, or have them revoked",
                        caller.name, kMostTokensEach);
@@ -333,7 +334,11 @@ Task<std::vector<Credential>> CredentialList::list() {
   std::erase_if(all, [](const Credential& each) {
     return each.kind == CredentialKind::kName || each.kind == CredentialKind::kEtcd;
   });
-  for (Credential& each : all) each.revoked = is_revoked(each);
+  for (Credential& each : all) {
+    each.revoked = is_revoked(each);
+    if (each.kind == CredentialKind::kToken && !has_live_maker(each))
+      each.expires = std::min(each.expires, each.holder.expires);
+  }
   std::ranges::sort(all, {}, [](const Credential& each) { return std::tie(each.holder.name, each.expires); });
   co_return all;
 }

@@ -43,6 +43,9 @@ class CredentialList {
   // Keeps this node's certificates on the list. Ends by throwing kDenied, once it is revoked.
   Task<> stay_listed(std::string pem, std::string for_etcd = {});
 
+  // Whether the cluster has adopted its history, as after the loss of etcd. Set it before keep_in().
+  std::function<Task<bool>()> has_adopted;
+
  private:
   const Credential* find(std::string_view id) const;
   Task<> hear_from_peers();

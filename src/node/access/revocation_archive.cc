@@ -8,7 +8,6 @@
 #include "clients/s3/object_refused.h"
 #include "node/access/credential_list.h"
 #include "node/access/stored_revocations.h"
-#include "node/catalogue/ownership.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -54,8 +53,13 @@ std::vector<Credential> of_revoked_names(std::vector<Credential> all) {
   return all;
 }
 
-RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority)
-    : kv_(kv), known_(known), bucket_(bucket), authority_(std::move(authority)) {
+RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority,
+                                     std::function<Task<bool>()> has_adopted)
+    : kv_(kv),
+      known_(known),
+      bucket_(bucket),
+      authority_(std::move(authority)),
+      has_adopted_(std::move(has_adopted)) {
   tasks_.spawn(repeat("keeping the revocations in the bucket", 1s, [this] { return keep_exchanging(); }));
 }
 
@@ -111,7 +115,7 @@ Task<> RevocationArchive::settle(bool has_read_all) {
     co_await kv_.commit({.changes = {{kWereReadKey, encode(true)}}});
     is_settled_ = true;
   }
-  may_lack_some_ = !is_settled_ && (co_await load_owner(kv_)).value.era > 0;
+  may_lack_some_ = !is_settled_ && has_adopted_ && co_await has_adopted_();
 }
 
 Task<Credentials> RevocationArchive::read_all() {

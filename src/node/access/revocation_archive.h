@@ -24,7 +24,8 @@ std::vector<Credential> of_revoked_names(std::vector<Credential> all);
 class RevocationArchive {
  public:
   // A bucket may have served other clusters, so the objects are kept by `authority`, the serial of ours.
-  RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority);
+  RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority,
+                    std::function<Task<bool>()> has_adopted = {});
 
   // Gives etcd what only the bucket has, and the bucket what only etcd has. It also runs by itself.
   Task<> exchange();
@@ -50,6 +51,7 @@ class RevocationArchive {
   Mirror<Credential>& known_;
   Bucket bucket_;
   std::string authority_;
+  std::function<Task<bool>()> has_adopted_;
   uint64_t newest_ = 0;
   Credentials kept_;  // By the objects up to that one.
   std::set<uint64_t> unreadable_;

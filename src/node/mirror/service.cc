@@ -378,9 +378,12 @@ Task<> Service::audit() {
   for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
   unproven_.clear();
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
-  co_await drop_kept_catalogues(route_.to, earliest_and_latest_now(route_.to.store).first);
-  const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
-  deleted_objects_ += deleted;
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+    if (part == 0)
+      co_return co_await drop_kept_catalogues(route_.to, earliest_and_latest_now(route_.to.store).first);
+    const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
+    deleted_objects_ += deleted;
+  });
   co_await claim_.prune_notes();
   const auto alone = co_await enrolling_.acquire();
   roster_.reset();  // So that it is stored again if it is lost.

@@ -114,13 +114,11 @@ Task<bool> can_do_without(Bucket bucket, const ObjectSet& packs, const Holdings&
   co_return false;
 }
 
-Task<uint64_t> remove(Route& route, Claim& claim, ObjectSet ids, uint32_t kind, const Holdings& holdings,
-                      const std::vector<Timeline>& timelines) {
+Task<uint64_t> remove(Route& route, Claim& claim, ObjectSet ids, uint32_t kind, const Holdings& holdings) {
   ObjectSet replaced;
   co_await for_each_object(ObjectSet(ids) &= route.wanted, kPacksAtOnce, [&](PackId pack) -> Task<> {
     if (co_await has_sound_version_above(route.to, pack, kind, holdings)) replaced.add(pack);
   });
-  if (!co_await can_do_without(route.to, replaced, holdings, timelines)) replaced = {};
   const auto alone = co_await route.deleting.acquire();
   co_await claim.confirm();
   ids -= route.wanted;
@@ -181,6 +179,14 @@ Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Tim
     unneeded.at(kind) -= (ObjectSet(route.wanted) -= packs_from(holdings, kind + 1));
 
   const auto [earliest, latest] = earliest_and_latest_now(route.to.store);
+  ObjectSet due;
+  for (const UnneededObjects& batch : claim.note().unneeded) {
+    for (uint32_t version = 0; version <= kMaxPackVersion && batch.since + delay <= earliest; ++version)
+      due += ObjectSet(batch.by_kind.at(version)) &= unneeded.at(version);
+  }
+  if (!co_await can_do_without(route.to, due &= route.wanted, holdings, timelines)) {
+    for (uint32_t version = 0; version <= kMaxPackVersion; ++version) unneeded.at(version) -= due;
+  }
   std::vector<UnneededObjects> batches = claim.note().unneeded;
   UnneededObjects& fresh = batches.emplace_back(latest);
   for (const ObjectSet& ids : unneeded) fresh.by_kind.push_back(ids.encode());
@@ -197,7 +203,7 @@ Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Tim
         continue;
       }
       for (ObjectSet& some : ids.split(kKeysInDelete))
-        deleted += co_await remove(route, claim, std::move(some), kind, holdings, timelines);
+        deleted += co_await remove(route, claim, std::move(some), kind, holdings);
     }
     if (left > 0) waiting.push_back(std::move(batch));
   }

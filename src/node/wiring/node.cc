@@ -10,6 +10,7 @@
 #include "node/admin/trend.h"
 #include "node/admin/upgrade_steps.h"
 #include "node/catalogue/catalogue_service.h"
+#include "node/catalogue/ownership.h"
 #include "node/collect/burial.h"
 #include "node/collect/damage.h"
 #include "node/collect/roll_call.h"
@@ -79,6 +80,7 @@ class WiredNode : public Node {
     serve_burials(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
     history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
+    credentials_.has_adopted = [this]() -> Task<bool> { co_return (co_await load_owner(kv_)).value.era > 0; };
     // A recovered cluster has its revocations back by the time that it has its history.
     server_.after<AdoptRequest>([this](auto, auto, auto) { return credentials_.wait_for_archive(); });
   }

@@ -55,5 +55,23 @@ TEST(Tokens, ThatAreAskedForAtOnceKeepToTheLimit) {
   });
 }
 
+TEST(Tokens, ThatEndedWithTheirCertificateAreListedSoAndDoNotCount) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    size_t made = 0;
+    for (const char* serial : {"A", "B"}) {
+      const auto network = site.network.attach({Role::kViewer, "bob", serial, runtime().wall_time() + 30s});
+      RpcClient rpc(*network);
+      do {
+        co_await rpc.call("n1:1", RecordTokenRequest{fmt::format("{:08X}", made), Role::kViewer, 24h},
+                          kPatience);
+      } while (++made % 100 != 0);
+      co_await sleep_for(1min);
+    }
+    for (const Credential& each : co_await site.admin.call_any(ListCredentialsRequest{}, kPatience))
+      EXPECT_LT(each.expires, runtime().wall_time());
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig

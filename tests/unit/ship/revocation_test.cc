@@ -39,6 +39,7 @@ TEST(Revocation, ReachesANodeWithoutEtcdThroughItsPeersOrTheBucket) {
 TEST(Revocation, AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn) {
   simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g");
+    co_await site.fill("g", 1);
     const KeyPair authority = create_authority("ours");
     const std::string pem = issue_certificate(authority, {"bob", "operator", {}}).certificate;
     const Identity bob{Role::kOperator, "bob", inspect_certificate(pem).serial, Timestamp::max()};
