@@ -7,7 +7,7 @@ constexpr Duration kAnswerLimit = 10s;
 
 Json describe_each(const std::vector<ProcessRelease>& processes) {
   Json all = Json::array();
-  for (const auto& [name, release, to_do] : processes) {
+  for (const auto& [name, release, to_do, has_stopped] : processes) {
     all.push_back({{"name", name},
                    {"release", release.empty() ? Json() : Json(release)},
                    {"to_do", to_do.empty() ? Json() : Json(to_do)}});
@@ -64,7 +64,7 @@ std::string format_releases(const UpgradeReport& report) {
   if (report.is_switched && report.steps_left() == 0) return text;
   Table rows = {{"", "NAME", "RELEASE", "TO DO"}};
   const auto add = [&](const char* kind, const std::vector<ProcessRelease>& processes) {
-    for (const auto& [name, release, to_do] : processes)
+    for (const auto& [name, release, to_do, has_stopped] : processes)
       rows.push_back({kind, name, release.empty() ? "older" : release, to_do.empty() ? "nothing" : to_do});
   };
   add("node", report.nodes);

@@ -44,18 +44,22 @@ bool is_over(const UpgradeReport& report, const std::vector<std::string>& withou
          std::ranges::all_of(report.hosts, is_done);
 }
 
-Task<UpgradeReport> advance(ClusterClient& cluster, const Options& options, Duration hold = kShortestHold) {
+// At the switch, it adds the hosts that had stopped to those that are not waited for.
+Task<UpgradeReport> advance(ClusterClient& cluster, Options& options, Duration hold = kShortestHold) {
   const auto [node, report] = co_await ask_for_releases(cluster);
   if (report.is_switched) co_return report;
   require_known(report, options.without);
   const UpgradeRequest request{{options.without.begin(), options.without.end()}, options.cancel, hold};
   const UpgradeReport after = co_await cluster.rpc().call(node, request, kStepLimit);
   if (!after.is_switched) co_return after;
+  for (const ProcessRelease& host : after.hosts) {
+    if (host.has_stopped) options.without.push_back(host.name);
+  }
   spdlog::info("the cluster is switched, and its nodes are starting");
   co_return co_await cluster.call_any(DescribeUpgradeRequest{}, kPatience);
 }
 
-Task<> cancel(Invocation& invocation, const Options& options) {
+Task<> cancel(Invocation& invocation, Options options) {
   const UpgradeReport report = co_await advance(invocation.cluster(), options);
   if (report.is_switched)
     throw Error(ErrorCode::kFailed, "the cluster runs {} already, and there is no way back", report.release);
@@ -63,7 +67,8 @@ Task<> cancel(Invocation& invocation, const Options& options) {
                    "Every group has its own policy again. Another upgrade needs each node reloaded anew.");
 }
 
-Task<> run(Invocation& invocation, const Options& options) {
+Task<> run(Invocation& invocation, const Options& given) {
+  Options options = given;
   if (options.cancel) co_return co_await cancel(invocation, options);
   if (!options.without.empty()) {
     confirm(fmt::format(
@@ -74,6 +79,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
   const Instant deadline = now() + options.timeout;
   std::string shown;
+  bool is_switched = false;
   Duration hold = kShortestHold;
   Duration pause = kShortestPause;
   for (int refusals = 0;; co_await sleep_for(kLookEvery)) {
@@ -83,6 +89,7 @@ Task<> run(Invocation& invocation, const Options& options) {
       const UpgradeReport report = co_await advance(invocation.cluster(), options, hold);
       state = format_releases(report);
       if (is_over(report, options.without)) co_return invocation.print(describe(report), state);
+      is_switched = report.is_switched;
       called_off = report.called_off;
       if (report.was_too_slow) hold = kLongestHold;
       if (!called_off.empty() && !report.was_too_slow) ++refusals;
@@ -104,7 +111,8 @@ Task<> run(Invocation& invocation, const Options& options) {
       spdlog::warn("the switch was called off, and will be tried again: {}", called_off);
       co_await sleep_for(std::exchange(pause, std::min(2 * pause, kLongestPause)));
     } else if (now() >= deadline) {
-      throw Error(ErrorCode::kUnavailable, "timed out: run it again, or with --cancel. {}", state);
+      throw Error(ErrorCode::kUnavailable, "timed out: run it again{}. {}",
+                  is_switched ? "" : ", or with --cancel", state);
     } else if (std::exchange(shown, state) != state) {
       spdlog::info("{}", state);
     }

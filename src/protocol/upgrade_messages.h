@@ -39,6 +39,8 @@ struct ProcessRelease {
   std::string name;
   std::string release;  // Empty for an older one that did not say.
   std::string to_do;    // Empty if nothing is.
+  bool has_stopped =
+      false;  // Before the switch: a host that is not waited for, since no splitter runs there.
 };
 
 struct UpgradeReport {
@@ -66,7 +68,7 @@ struct UpgradeRequest {
   static constexpr std::string_view kMethod = "upgrade.advance";
   using Reply = UpgradeReport;
   std::set<std::string> without;  // Nodes and hosts that are not waited for.
-  bool cancels = false;           // Only gives the groups their policy back.
+  bool cancels = false;           // As `varve upgrade --cancel`.
   Duration hold = kShortestHold;  // How long one host's writes may wait for the other hosts.
 };
 

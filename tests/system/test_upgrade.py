@@ -456,6 +456,16 @@ def test_a_host_that_is_left_out_after_the_groups_were_held_waits_and_opens_no_g
     site.assert_nothing_was_lost(load, "slow", "gap")
 
 
+def test_a_slow_host_that_has_stopped_is_named_but_not_waited_for(site):
+    site.lab.create_group("idle")
+    assert site.add_host("c", "idle/c").stop() == 0
+    site.lab.wait("idle", "shipped")
+    command = site.begin()
+    site.reload_all(but=["c"])
+    site.finish(command)
+    assert set(site.left_to_do()) == {"c"}
+
+
 def test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_release(site):
     lab, host = site.lab, site.hosts["b"]
     assert host.stop() == 0

@@ -169,6 +169,7 @@ Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost st
       to_do = "start its old splitter, which has stopped and could otherwise start alone, inside a gap";
     }
     awaited.merge(logs.may_start_alone[host]);
+    report.hosts.back().has_stopped = awaited.empty() && standing_by[host].empty();
     if (!logs.stranded.contains(host)) continue;
     // Its old splitter hands nothing over without its log, and the switch takes nothing from it.
     awaited.clear();
