@@ -199,6 +199,21 @@ def test_a_successor_that_cannot_serve_changes_nothing(shared_lab, folder):
     assert_serves(client)
 
 
+def test_a_stale_disk_is_refused_while_the_old_splitter_still_serves(shared_lab, folder):
+    lab, host, copy = shared_lab, protect(shared_lab, "moving"), folder / "copy.img"
+    lab.wait("moving", "protected")
+    shutil.copy(lab.primary("moving/v"), copy)
+    command = [f"moving/v={copy}" if word.startswith("moving/v=") else word for word in host.command]
+    assert_serves(client := host.client("moving/v"))
+    client.shutdown()
+    assert "looks stale" in refusal(host, *command, expect=2)
+    assert_serves(client := host.client("moving/v"))
+    client.shutdown()
+    shutil.copy(lab.primary("moving/v"), copy)
+    host.replace(*command)
+    assert_serves(host.client("moving/v"))
+
+
 def has_state(successor, host):
     with suppress(FileNotFoundError):
         held = Path(f"/proc/{successor.pid}/fd").iterdir()

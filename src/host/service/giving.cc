@@ -28,6 +28,7 @@ Task<Wish> hear_wish(Station& station, LocalLink& link) {
   const nbd::Acceptor& acceptor = station.server->acceptor();
   Inventory inventory{
       .listening_place = acceptor.place(), .served = station.volumes->served(), .protocol = kProtocolVersion};
+  for (const std::string& name : station.server->exports_in_use()) inventory.in_use.insert(name);
   OpenFiles files{station.door, acceptor.share()};
   for (const auto& [name, path] : station.options.paths) inventory.named.insert(name);
   for (const auto& [name, primary] : station.primaries) {

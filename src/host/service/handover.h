@@ -19,6 +19,7 @@ struct Inventory {
   splitter::Splitter::Served served;
   std::set<std::string> opening;  // It may yet claim their primaries, until its process has ended.
   uint8_t protocol = 0;           // That it speaks with the nodes. Zero up to 0.3.0.
+  std::set<std::string> in_use;   // They have clients. Empty up to 0.4.0.
 };
 
 // From the successor, once it has checked all that it can.

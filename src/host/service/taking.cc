@@ -14,6 +14,7 @@
 #include "host/service/candidacy.h"
 #include "host/service/door.h"
 #include "host/service/handover.h"
+#include "host/service/moved_primary.h"
 #include "host/service/respawner.h"
 #include "host/service/standby.h"
 
@@ -69,6 +70,7 @@ class Takeover {
   Task<bool> run() {
     co_await prepare();
     if (inventory_.protocol < kProtocolVersion) co_return co_await run_after_switch();
+    co_await judge_moved_primaries();
     std::vector<std::string> names;
     for (const auto& [name, file] : files_) names.push_back(name);
     co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
@@ -180,6 +182,31 @@ class Takeover {
                                 : listen_anew();
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
+  }
+
+  // That may take longer than the other waits for a successor, so the exchange then begins anew.
+  Task<> judge_moved_primaries() {
+    auto moved = files_;
+    std::erase_if(moved, [&](const auto& entry) {
+      const auto served = inventory_.served.find(entry.first);
+      return wish_.kept.contains(entry.first) || served == inventory_.served.end() ||
+             served->second == GroupId{};
+    });
+    if (moved.empty()) co_return;
+    for (const std::string& name : inventory_.in_use) {
+      if (moved.contains(name))
+        throw Error(ErrorCode::kFailed, "{} has clients, so it must be kept, with the same primary", name);
+    }
+    link_.reset();
+    for (; !moved.empty(); moved.erase(moved.begin()))
+      co_await judge_moved_primary(station_, moved.begin()->first, moved.begin()->second);
+    wish_ = {};
+    connections_ = {};
+    files_.clear();
+    station_.primaries.clear();
+    link_ = knock(options_.state);
+    if (!link_) throw Error(ErrorCode::kUnavailable, "it has ended meanwhile");
+    co_await prepare();
   }
 
   std::unique_ptr<nbd::Acceptor> listen_anew() const {
@@ -360,7 +387,7 @@ Task<> take_over(Station& station) {
       if (co_await take_over_at_switch(station, std::move(link))) co_return;
       link = knock(state);
     }
-    if (link && co_await Takeover(station, link).run()) co_return;
+    if (link && co_await Takeover(station, std::move(link)).run()) co_return;
     forget_predecessor(station);
   } catch (const Error& error) {
     throw Error(error.code(), "the splitter on {} was not replaced: {}", state, error.what());
