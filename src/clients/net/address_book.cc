@@ -17,11 +17,21 @@ namespace {
 
 // A name that is in use is looked up again this often. One that has moved fails for that long.
 constexpr Duration kFreshFor = 5s;
+constexpr Duration kPassedOverFor = 10min;
 
 struct Entry {
   IpAddresses addresses;
   std::chrono::steady_clock::time_point found_at;
   bool is_being_looked_up = false;
+  std::map<boost::asio::ip::address, Instant> passed_over;
+
+  void sort() {
+    std::erase_if(passed_over,
+                  [](const auto& each) { return Instant::clock::now() - each.second > kPassedOverFor; });
+    std::ranges::stable_sort(addresses, {}, [this](const auto& number) {
+      return passed_over.contains(number) ? passed_over.at(number) : Instant::min();
+    });
+  }
 };
 
 struct Book {
@@ -56,6 +66,7 @@ void refresh(const std::string& host) {
   entry.is_being_looked_up = false;
   entry.found_at = std::chrono::steady_clock::now();
   if (!found.empty()) entry.addresses = std::move(found);
+  entry.sort();
 }
 
 Entry entry_of(const std::string& host) {
@@ -80,6 +91,13 @@ IpAddresses known_addresses(const std::string& host) {
     if (entry.addresses.empty()) spdlog::warn("looking up {}: {}", host, refusal.what());
   }
   return entry.addresses;
+}
+
+void pass_over(const std::string& host, const boost::asio::ip::address& number) {
+  const std::lock_guard lock(book().mutex);
+  Entry& entry = book().entries[host];
+  entry.passed_over[number] = Instant::clock::now();
+  entry.sort();
 }
 
 Task<IpAddresses> look_up(std::string host) {

@@ -18,4 +18,7 @@ IpAddresses known_addresses(const std::string& host);
 // The same, but if none is known it waits for the look-up.
 Task<IpAddresses> look_up(std::string host);
 
+// From any thread. That address has failed or kept silent, so for some minutes it is listed last.
+void pass_over(const std::string& host, const boost::asio::ip::address& number);
+
 }  // namespace varve

@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "base/util/error.h"
-#include "clients/net/address_book.h"
 
 namespace varve {
 namespace {
@@ -20,6 +19,9 @@ constexpr uint64_t kTrickle = 4 * kKiB;
 
 // A name may move while its old address goes on answering, and a busy connection would never follow it.
 constexpr Duration kConnectionToANameLasts = 30s;
+
+// For a name with several addresses. libcurl gives each half of what is left.
+constexpr Duration kTimeToConnect = 10s;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -91,7 +93,8 @@ CURL* HttpTransfer::start() {
 void HttpTransfer::configure_addresses() {
   const auto [host, port] = peer_of(request_, link_.options);
   std::vector<std::string> numbers;
-  for (const auto& number : known_addresses(host)) {
+  IpAddresses known = known_addresses(host);
+  for (const auto& number : known) {
     if (number.to_string() == host) return;
     numbers.push_back(number.is_v6() ? "[" + number.to_string() + "]" : number.to_string());
   }
@@ -100,6 +103,25 @@ void HttpTransfer::configure_addresses() {
       curl_slist_append(nullptr, fmt::format("{}:{}:{}", host, port, fmt::join(numbers, ",")).c_str()));
   set(CURLOPT_RESOLVE, addresses_.get());
   set(CURLOPT_MAXLIFETIME_CONN, long{kConnectionToANameLasts / 1s});
+  if (known.size() < 2) return;
+  set(CURLOPT_CONNECTTIMEOUT_MS, long{std::max(kTimeToConnect, request_.stall) / 1ms});
+  choices_ = std::move(known);
+}
+
+// A caller may give up before libcurl moves on, and its next request must not begin at the same address.
+void HttpTransfer::pass_over_failed_addresses() {
+  if (choices_.empty()) return;
+  const std::string host = peer_of(request_, link_.options).host;
+  if (sendings_ == 0) return pass_over(host, choices_.front());
+  const char* used = nullptr;
+  long connections = 0;
+  curl_easy_getinfo(handle_.get(), CURLINFO_PRIMARY_IP, &used);
+  curl_easy_getinfo(handle_.get(), CURLINFO_NUM_CONNECTS, &connections);
+  for (const auto& number : choices_) {
+    const bool is_used = used != nullptr && number.to_string() == used;
+    if (is_used ? stalled() : connections > 0) pass_over(host, number);
+    if (is_used) return;
+  }
 }
 
 void HttpTransfer::configure_tls() {
@@ -224,6 +246,7 @@ void HttpTransfer::finish(CURLcode code) {
        (header = curl_easy_nextheader(handle_.get(), CURLH_HEADER, -1, header));) {
     response.headers[boost::to_lower_copy(std::string(header->name))] = header->value;
   }
+  pass_over_failed_addresses();
   handle_.reset();
   request_.body.clear();
   {

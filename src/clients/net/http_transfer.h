@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "clients/net/address_book.h"
 #include "clients/net/http.h"
 
 namespace varve {
@@ -47,6 +48,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
 
  private:
   void configure_addresses();
+  void pass_over_failed_addresses();
   void configure_tls();
   void configure_callbacks();
   size_t fill(std::span<char> buffer);
@@ -70,6 +72,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> problem_{};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{nullptr, curl_easy_cleanup};
+  IpAddresses choices_;  // In the order in which they are tried, if its peer has several.
   int sendings_ = 0;
   uint64_t unsent_ = 0;
   size_t piece_ = 0;  // The next byte to send is at offset_ in request_.body[piece_].

@@ -6,6 +6,7 @@
 
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "base/util/defer.h"
 #include "clients/net/address_book.h"
 #include "clients/net/tcp_listener.h"
 #include "clients/net/tls_connection.h"
@@ -19,6 +20,7 @@ using boost::system::error_code;
 
 constexpr Duration kHandshakeLimit = 10s;
 constexpr size_t kMaxHandshakes = 1024;
+constexpr Duration kBetweenAddresses = 250ms;  // As RFC 8305 advises.
 
 class TlsListener : public Listener {
  public:
@@ -76,6 +78,39 @@ class TlsListener : public Listener {
   Scope tasks_;
 };
 
+using Reached = std::pair<asio::ip::address, TcpSocket>;
+
+// Tries each of the host's addresses once the one before has failed, or has had its head start.
+Task<Reached> reach(Address address) {
+  const std::string host = host_of(address);
+  const IpAddresses numbers = co_await look_up(host);
+  std::optional<Reached> first;
+  std::string problem = "no such host";
+  Signal ended;
+  Scope trying;
+  for (const asio::ip::address& number : numbers) {
+    const Promise<error_code> connected;
+    const tcp::endpoint endpoint(number, std::stoi(port_of(address)));
+    trying.spawn([&, connected, endpoint]() -> Task<> {
+      TcpSocket socket(EventLoop::current().context());
+      socket.async_connect(endpoint, [connected](error_code error) { connected.set(error); });
+      if (const error_code error = co_await connected.get()) {
+        problem = error.message();
+      } else if (!first) {
+        first.emplace(endpoint.address(), std::move(socket));
+      }
+      ended.notify();
+    });
+    for (const Instant end = now() + kBetweenAddresses; !first && trying.size() > 0 && now() < end;)
+      co_await ended.wait_for(end - now());
+    if (first) break;
+    pass_over(host, number);
+  }
+  while (!first && trying.size() > 0) co_await ended.wait();
+  if (!first) throw Error(ErrorCode::kUnavailable, "cannot reach {}: {}", address, problem);
+  co_return *std::move(first);
+}
+
 }  // namespace
 
 TlsNetwork::TlsNetwork(const TlsCredentials& credentials) : context_(std::make_shared<TlsContext>()) {
@@ -91,22 +126,17 @@ void TlsNetwork::refuse_revoked(std::function<bool(const Identity&)> is_revoked)
 
 Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address, Promise<> reached) {
   const auto context = context_;
-  std::string problem = "no such host";
-  for (const asio::ip::address& number : co_await look_up(host_of(address))) {
-    const tcp::endpoint endpoint(number, std::stoi(port_of(address)));
-    TcpSocket socket(EventLoop::current().context());
-    const Promise<error_code> connected;
-    socket.async_connect(endpoint, [connected](error_code error) { connected.set(error); });
-    if (const error_code error = co_await connected.get()) {
-      problem = error.message();
-      continue;
-    }
-    reached.set();
-    const std::string what = "the handshake with " + address;
-    co_return co_await with_timeout(kHandshakeLimit, what,
-                                    secure(std::move(socket), context, false, address));
-  }
-  throw Error(ErrorCode::kUnavailable, "cannot reach {}: {}", address, problem);
+  auto [number, socket] = co_await reach(address);
+  reached.set();
+  bool is_secured = false;
+  const Defer judge([&is_secured, host = host_of(address), tried = number] {
+    if (!is_secured) pass_over(host, tried);
+  });
+  const std::string what = "the handshake with " + address;
+  auto connection =
+      co_await with_timeout(kHandshakeLimit, what, secure(std::move(socket), context, false, address));
+  is_secured = true;
+  co_return connection;
 }
 
 std::unique_ptr<Listener> TlsNetwork::listen(Address address) {
