@@ -5,6 +5,7 @@
 #include "base/util/units.h"
 #include "node/lock/lock_schedule.h"
 #include "node/log/intake.h"
+#include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
 
 namespace varve {
@@ -79,6 +80,12 @@ void examine_node(const NodeReport& node, const ClusterReport& report, Symptoms&
   if (health.etcd == Contact::kFails && report.etcd_answered) found.push_back({kNodeWithoutEtcd, name});
   if (health.loses_packets) found.push_back({kPacketLoss, name});
   if (health.slow_part) found.push_back({kNodeSlow, name, {}, health.slow_part->describe(name)});
+  if (!health.slow_part && health.delays.disk > kAppendTimeout)  // Too many may have stepped aside already.
+    found.push_back({kNodeSlow,
+                     name,
+                     {},
+                     fmt::format("{}'s disk has kept a write waiting for {}", name,
+                                 format_rough_duration(health.delays.disk))});
   if (abs(health.clock_error) >= kWorstClockError)
     found.push_back(
         {kClockWrong, name, {}, name + " is off by " + format_rough_duration(health.clock_error)});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <list>
 
 #include "base/runtime/scope.h"
 #include "base/util/defer.h"
@@ -57,12 +58,15 @@ class DiskJournal : public Journal {
   void on_synced(std::function<void(StreamId, Position)> watcher) override { watcher_ = std::move(watcher); }
 
   std::optional<Instant> waiting_since() const override {
-    Instant oldest = queue_.oldest();
+    Instant oldest = std::min(queue_.oldest(), unended_.empty() ? Instant::max() : unended_.front());
     for (const Batch& batch : writing_) oldest = std::min(oldest, batch.oldest);
     return oldest == Instant::max() || failure_ ? std::nullopt : std::optional(oldest);
   }
 
-  Duration take_longest_write() override { return std::exchange(longest_write_, {}); }
+  Duration take_longest_write() override {
+    const Duration ended = std::exchange(longest_write_, {});
+    return unended_.empty() ? ended : std::max(ended, now() - unended_.front());
+  }
 
   void try_disk() override {
     if (is_idle()) work_.notify();
@@ -273,6 +277,7 @@ class DiskJournal : public Journal {
   Task<> write_at(uint64_t offset, std::span<const Entry> entries) {
     throw_if_failed();
     Chain batch = build_batch(head_->info().salt, offset, synced_, entries);
+    const Defer end([this, place = unended_.insert(unended_.end(), now())] { unended_.erase(place); });
     co_await pool_.primer().give_way(*head_, offset, size_of(batch));
     const Instant began = now();
     co_await head_->file().write_synced(offset, std::move(batch));
@@ -336,6 +341,7 @@ class DiskJournal : public Journal {
   uint64_t taken_before_head_ = 0;
   SyncMark synced_;
   Duration longest_write_{};
+  std::list<Instant> unended_;  // When each write that is under way began. On a hung disk none ends.
 
   EntryQueue queue_;
   std::deque<Batch> writing_;

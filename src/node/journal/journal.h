@@ -54,10 +54,10 @@ class Journal {
   virtual void queue(StreamId stream, std::span<const Record> records) = 0;
   virtual void on_synced(std::function<void(StreamId, Position)> watcher) = 0;
 
-  // When the oldest record that is not synced was queued.
+  // When the oldest record or mark that is not synced was queued.
   virtual std::optional<Instant> waiting_since() const = 0;
 
-  // Of the writes to its disk that have ended since the last call.
+  // Of the writes to its disk that have ended since the last call, or are still under way.
   virtual Duration take_longest_write() = 0;
 
   // If it is idle, it writes its last mark again. An empty segment has none.

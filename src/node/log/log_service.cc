@@ -260,7 +260,7 @@ class RunningLogService : public LogService {
             .groups_led = static_cast<uint32_t>(supervisor_.groups_led()),
             .streams_held = total.streams_held,
             .write_rate = total.write_rate,
-            .disk_slow = context_.copies.disk_slow(),
+            .disk_slow = context_.copies.disk_slow() || outlier_check_.has_stalling_disk(),
             .life = context_.copies.life(),
             .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
             .led_rate = total.led_rate,

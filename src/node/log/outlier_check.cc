@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/timeouts.h"
+
 namespace varve {
 namespace {
 
@@ -29,6 +31,9 @@ constexpr Duration kLoadInEcho = 125ms;
 constexpr size_t kSmallestEcho = 128 * kKiB;
 constexpr size_t kLargestEcho = 1 * kMiB;
 constexpr Duration kEchoTimeout = 1s;
+
+constexpr size_t kLargerThanAnyPacket = 9 * kKiB;
+constexpr Duration kBetweenLargePackets = 2s;
 
 // A starved processor delays the other two, so it comes first.
 constexpr std::array kParts{std::pair(NodePart::kProcessor, &Delays::processor),
@@ -69,7 +74,10 @@ OutlierCheck::OutlierCheck(LogContext& context, std::function<double()> load)
     : context_(context), load_(std::move(load)) {
   tasks_.spawn(measure());
   tasks_.spawn(repeat("comparing this node with others", kBetweenJudgements, [this] { return judge(); }));
+  tasks_.spawn(keep_trying_large_packets());
 }
+
+bool OutlierCheck::has_stalling_disk() const { return slow_part_ && repeated_.disk > kCopyIsLate; }
 
 void OutlierCheck::keep_trying_disk() { tries_disk_until_ = now() + kTriesDiskFor; }
 
@@ -150,6 +158,35 @@ Task<> OutlierCheck::try_link(NodeName other) {
   } catch (const Error&) {  // The time that it took counts all the same.
   }
   echoes_.note((now() - began) / 2);
+}
+
+// Pings are small, so they pass a link that has lost its jumbo frames, where no write does. The fault is at
+// this end if two peers that answer pings both show it.
+Task<> OutlierCheck::keep_trying_large_packets() {
+  while (true) {
+    std::vector<NodeName> others;
+    context_.peers.for_each_up([&](const NodeHealth& other, const DelayMeter&) {
+      if (!other.slow_part && !context_.peers.is_silent(other.name)) others.push_back(other.name);
+    });
+    if (others.size() >= 2 && co_await loses_large_packets_to(others.front()) &&
+        co_await loses_large_packets_to(others.back())) {
+      echoes_.note(kEchoTimeout);
+    } else {
+      co_await sleep_for(kBetweenLargePackets);
+    }
+  }
+}
+
+Task<bool> OutlierCheck::loses_large_packets_to(NodeName other) {
+  const Instant began = now();
+  try {
+    EchoRequest request{Bytes(std::vector<uint8_t>(kLargerThanAnyPacket))};
+    co_await trials_.call(context_.directory.callee(other), std::move(request),
+                          context_.peers.stretched(kPingTimeout));
+    co_return false;
+  } catch (const Error&) {
+    co_return now() - began >= kPingTimeout && !context_.peers.is_silent(other);
+  }
 }
 
 void OutlierCheck::step_aside(SlowPart part) {

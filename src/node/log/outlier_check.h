@@ -23,6 +23,9 @@ class OutlierCheck {
   const Delays& delays() const { return repeated_; }
   const std::optional<SlowPart>& slow_part() const { return slow_part_; }
 
+  // It would hold up a new epoch, even if it has no write waiting just now.
+  bool has_stalling_disk() const;
+
   // Another node compares its disk with this one, which must then have writes to show, even if it is idle.
   void keep_trying_disk();
 
@@ -32,6 +35,8 @@ class OutlierCheck {
   Task<> judge();
   Task<std::vector<NodeHealth>> ask_others(bool about_disks);
   Task<> try_link(NodeName other);
+  Task<> keep_trying_large_packets();
+  Task<bool> loses_large_packets_to(NodeName other);
   void step_aside(SlowPart part);
 
   LogContext& context_;
@@ -46,6 +51,7 @@ class OutlierCheck {
   Duration probation_{};
   Instant returns_at_ = Instant::min();
   size_t echo_bytes_ = 0;
+  RpcClient trials_{context_.rpc.network()};  // A lost packet holds up all else on its connection.
   Scope tasks_;
 };
 

@@ -134,12 +134,23 @@ Task<> Supervisor::run() {
       const Duration interval = kReviewIntervalForEachLog * static_cast<int64_t>(concerns_.size());
       next_review_ = now() + std::clamp(interval, kReviewInterval, kLongestReviewInterval);
       for (const auto& [id, group] : concerns_) review(id, *group);
+      find_peers_without_etcd();
     }
     slots_.serve_lines([&](GroupId id) {
       if (concerns_.contains(id)) review(id, groups_.at(id));
     });
     if (changed_.empty()) co_await woken_.wait_for(next_review_ - now());
   }
+}
+
+// Such a node can neither take a log over, nor know which it holds. So those that watch it look after them.
+void Supervisor::find_peers_without_etcd() {
+  std::set<NodeName> found;
+  context_.peers.for_each_up([&](const NodeHealth& peer, const DelayMeter&) {
+    if (peer.etcd == Contact::kFails && context_.etcd_contact() == Contact::kWorks) found.insert(peer.name);
+  });
+  if (std::exchange(without_etcd_, found) == found) return;
+  for (const auto& [key, current] : placements_.all()) note_change(id_from(key));
 }
 
 void Supervisor::review(GroupId id, Group& group) {
@@ -204,19 +215,22 @@ void Supervisor::follow(GroupId id) {
       current != nullptr && !current->deleted &&
       (current->open.is_held_by(context_.self) || std::ranges::none_of(current->open.holders, is_listed));
   const bool is_led = leaders_.contains(id);
-  if (concerns_.erase(id) == 0 && !is_placed_here && !is_led) return;
+  const auto lacks_etcd = [&](const Holder& holder) { return without_etcd_.contains(holder.node); };
+  const bool is_watched = is_placed_here || (current != nullptr && !current->deleted &&
+                                             std::ranges::any_of(current->open.holders, lacks_etcd));
+  if (concerns_.erase(id) == 0 && !is_watched && !is_led) return;
 
   Group& group = groups_[id];
   for (const NodeName& node : std::exchange(group.partners, {})) {
     if (--partners_.at(node) == 0) partners_.erase(node);
   }
-  if (is_placed_here) group.partners = current->open.nodes();
+  if (is_watched) group.partners = current->open.nodes();
   if (is_led)
     std::ranges::copy(group.led.leader->placement().open.nodes(), std::back_inserter(group.partners));
   for (const NodeName& node : group.partners) ++partners_[node];
   if (std::exchange(group.is_followed, is_placed_here && !is_led)) --followed_;
   if (group.is_followed) ++followed_;
-  if (is_placed_here || is_led) concerns_[id] = &group;
+  if (is_watched || is_led) concerns_[id] = &group;
 }
 
 void Supervisor::watch_partners() {
@@ -490,7 +504,14 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
 Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand) {
   const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies,
                                 leader->write_rate(), is_by_hand};
-  return pass_on(std::move(leader), request, copies.front());
+  // The successor seals this epoch first, so writes would wait for as long as the next cannot be opened.
+  for (const NodeHealth& health : co_await context_.peers.probe(copies, copies.size(), 2 * kPingInterval)) {
+    if (health.delays.disk > std::max(kCopyIsLate, 2 * outlier_check_.delays().disk) &&
+        !context_.journal.failed())
+      throw Error(ErrorCode::kUnavailable, "{} cannot take {}: its disk stalls", health.name,
+                  leader->group().name);
+  }
+  co_await pass_on(std::move(leader), request, copies.front());
 }
 
 // Without etcd, the answer is the only news that this node gets of its successor.

@@ -95,6 +95,7 @@ class Supervisor {
   Task<> ask_for_successor(GroupId id, std::shared_ptr<Leader> leader, ChangeSlots::Slot slot);
   Task<> look_for_epoch(StreamId stream);
   Task<> refresh_placement(GroupId id);
+  void find_peers_without_etcd();
   void review_led(GroupId id, Group& group);
   void review_followed(GroupId id, Group& group, const Placement& placement);
   void relieve_leader(GroupId id, Group& group, const Placement& placement);
@@ -119,11 +120,12 @@ class Supervisor {
   ChangeSlots slots_{woken_};
   std::map<GroupId, Group> groups_;  // Entries are never erased, so references to them stay good.
   std::map<GroupId, Group*>
-      concerns_;  // Those that it leads or holds a copy of, or that have no holder left.
+      concerns_;  // Those that it leads or holds a copy of, or whose holders cannot take over.
   std::map<GroupId, std::shared_ptr<Leader>> leaders_;
   size_t followed_ = 0;
   std::map<NodeName, size_t> partners_;  // With how many concerns each holds.
   std::set<GroupId> changed_;            // Since follow_changes().
+  std::set<NodeName> without_etcd_;
   Instant next_review_;
   Scope tasks_;
 };
