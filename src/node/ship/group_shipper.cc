@@ -128,6 +128,7 @@ Task<> GroupShipper::run() {
       if (std::exchange(trouble_, error.what()) != error.what() && !log_->deposed())
         spdlog::warn("shipping {}: {}", log_->group().name, error.what());
       has_fenced_ = is_ahead_ = false;
+      if (error.code() != ErrorCode::kUnavailable) inherited_.reset();  // The bucket may have gone back.
       if (error.code() == ErrorCode::kFenced) co_return;
       if (error.code() == ErrorCode::kFailed)
         pause = std::clamp((now() - last_commit_) / 100, kRetryPause, kLongestPauseForOperator);
@@ -143,11 +144,20 @@ Task<> GroupShipper::start_ahead() {
   const std::optional<CatalogueRecord> last = co_await catalogue_.peek();
   if (!last) co_return;
   is_starving_ = last->catalogue.state.position < last->inherited;
+  co_await deliver(with_timeout(1s, "", inherit(last->catalogue)), Promise<>());
   co_await shared_.catalogue.condemned.refresh();
   co_await shared_.uploader.ids().stay_enrolled();
   queue_.continue_from(last->catalogue.state);
   is_ahead_ = true;
   if (queue_.untaken_bytes() > 0) hurry();
+}
+
+// So that the lag is known while the store is down. A log is released only as far as the store has it.
+Task<> GroupShipper::inherit(Catalogue last) {
+  if (last.state.last_news > log_->released().position) co_return;
+  queue_.continue_from(last.state);
+  co_await queue_.date_untaken();
+  inherited_ = std::move(last);
 }
 
 Task<> GroupShipper::draft_ahead(const Catalogue& last) {
@@ -319,6 +329,7 @@ Task<> GroupShipper::after_refusal() {
 
 Task<> GroupShipper::after_publishing() {
   const GroupState shipped = catalogue_.published().value().state;
+  inherited_.reset();
   queue_.continue_from(shipped);
   last_commit_ = now();
   trouble_.clear();

@@ -82,6 +82,7 @@ class GroupShipper {
 
   Task<> run();
   Task<> start_ahead();
+  Task<> inherit(Catalogue last);
   Task<> ship();
   Task<> wait_for_fence();
   Task<> take_committed(uint64_t max_bytes);
@@ -115,7 +116,8 @@ class GroupShipper {
   WindowQueue queue_;
   Semaphore committing_{1};
   std::optional<Draft> draft_;
-  bool is_ahead_ = false;     // Gives batches while its first fence is under way.
+  std::optional<Catalogue> inherited_;  // Until its first fence, one whose writes the store is known to have.
+  bool is_ahead_ = false;               // Gives batches while its first fence is under way.
   bool is_starving_ = false;  // Its predecessor did not ship all that it had found, and it has yet to commit.
   bool has_fenced_ = false;
   bool stopped_ = false;

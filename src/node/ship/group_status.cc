@@ -45,7 +45,7 @@ uint64_t GroupShipper::backlog_bytes() const {
 }
 
 std::optional<Duration> GroupShipper::lag() const {
-  const auto& published = catalogue_.published();
+  const auto& published = catalogue_.published() ? catalogue_.published() : inherited_;
   if (!published) return std::nullopt;
   std::optional<Timestamp> oldest = queue_.oldest_change();
   // A write in the store does not count while a gap, a first copy or a silent splitter hides it.
@@ -56,6 +56,7 @@ std::optional<Duration> GroupShipper::lag() const {
   for (const Outage& gap : state.gaps) {
     if (!gap.to || *gap.to > published->state.time) oldest = std::min(oldest.value_or(gap.from), gap.from);
   }
+  if (!oldest && inherited_) return std::nullopt;  // Only the store can say that it still has everything.
   if (!oldest) return Duration{};
   if (*oldest == Timestamp{}) return std::nullopt;
   const Duration by_the_log = std::max(shared_.catalogue.logs.cluster_time(), state.time) - *oldest;

@@ -44,6 +44,23 @@ TEST(Lag, IsUnknownToANewLeaderThatCannotReachTheStore) {
   });
 }
 
+TEST(Lag, OfAnUnshippedWriteIsKnownThroughAFailoverInAnOutage) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    co_await sleep_for(100s);
+    store.faults().down = true;
+    co_await sleep_for(30s);
+    co_await site.write("g", 0, "x");
+    const Instant saved = now();
+    co_await sleep_for(10s);
+    site.kill(co_await site.leader("g"));
+    co_await sleep_for(60s);
+    const double reported = co_await lag(site);
+    EXPECT_NEAR(reported, to_seconds(now() - saved), 1);
+  });
+}
+
 TEST(Lag, CountsShippedWritesThatAGapHidesAndTheStoreSoonKnowsTheGap) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");
