@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "protocol/timeouts.h"
 
 namespace varve::splitter {
 namespace {
@@ -12,6 +13,19 @@ constexpr Duration kWaitForAll = 5s;
 
 constexpr size_t kChecksAtOnce = 32;
 constexpr Duration kClusterPatience = 10s;
+
+constexpr Duration kAskForNodesEvery = 2s;
+
+// A client hears of nodes only while it looks for a leader. If it waited until it had to, all those that it
+// knows might have been replaced. One group is asked at a time, too briefly to complain of its leader.
+Task<> keep_hearing_of_nodes(Host& host) {
+  while (!host.volumes_in.empty()) {
+    for (const auto& [group, volumes] : host.volumes_in) {
+      co_await sleep_for(kAskForNodesEvery);
+      co_await deliver(host.cluster.locate(group, kLocateTimeout), Promise<Location>());
+    }
+  }
+}
 
 }  // namespace
 
@@ -46,6 +60,7 @@ Task<> Splitter::start(Instant began) {
   for (auto& [group, freezer] : freezers_) co_await freezer.start();
   starting_ = volumes_.size();
   for (Volume& volume : volumes_) running_.spawn(run(volume));
+  running_.spawn(keep_hearing_of_nodes(host_));
   for (const Instant deadline = began + kWaitForAll; starting_ > 0 && now() < deadline;)
     co_await changed_.wait_for(deadline - now());
   while (starting_ > 0 && started_ == 0) co_await changed_.wait();
