@@ -195,6 +195,7 @@ bool Transmission::receive_payload(Arrival& arrival) {
 
 void Transmission::begin(Arrival arrival) {
   replies_->expect(arrival.request);
+  if (arrival.request.command == Command::kWrite) share_.note_received(arrival.memory.size());
   try {
     if (arrival.refusal == Status::kOk) {
       if (!begin_directly(arrival)) requests_.spawn(perform(arrival.request, std::move(arrival.memory)));
