@@ -139,6 +139,15 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
   if (known == digesting_.end()) {
     if (request.step > 0) co_return Digests{.state = Digests::State::kUnknown};
     require_sound(request);
+    // A dead splitter's passes would keep the room that its successor's need.
+    const auto own = log.state.volumes.find(request.volume);
+    const Session session =
+        request.origin || own == log.state.volumes.end() ? Session{} : own->second.session;
+    std::erase_if(digesting_, [&](const auto& entry) {
+      const Digesting& other = entry.second;
+      return other.group == log.group.id && other.volume == request.volume && session != Session{} &&
+             other.session != Session{} && other.session != session;
+    });
     const auto is_running = [](const auto& entry) { return entry.second.pass != nullptr; };
     if (std::ranges::count_if(digesting_, is_running) >= kMostDigestPasses) {
       co_await sleep_for(1s);
@@ -146,6 +155,7 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
     }
     const auto reader = group_reader_for(log.group, check_of(request));
     known = digesting_.try_emplace(request.pass, Digesting{log.group.id, request.volume}).first;
+    known->second.session = session;
     known->second.pass = std::make_shared<DigestPass>(reader, log.state.position, request, disk_);
   }
   known->second.used = now();
@@ -156,7 +166,8 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
   try {
     Digests reply = co_await digesting.pass->answer(request.step);
     if (reply.state == Digests::State::kLast)
-      digesting_[request.pass] = {digesting.group, digesting.volume, nullptr, now(), reply};
+      digesting_[request.pass] = {digesting.group, digesting.volume, nullptr, now(),
+                                  reply,           digesting.session};
     co_return reply;
   } catch (const Error& error) {
     digesting_.erase(request.pass);

@@ -36,7 +36,8 @@ class HistoryService {
     VolumeId volume;
     std::shared_ptr<DigestPass> pass;  // Null once it has ended.
     Instant used;
-    Digests last;  // Kept for a while, since a host that missed it would have to begin again.
+    Digests last;     // Kept for a while, since a host that missed it would have to begin again.
+    Session session;  // The volume's, if its own splitter asks.
   };
 
   struct LastUsed {
