@@ -87,8 +87,12 @@ Task<> LocalFile::write_cached(uint64_t offset, Chain content, bool synced) {
 
 Task<> LocalFile::write_direct(uint64_t offset, Chain content, size_t size) {
   co_await end_of_turn();
-  if (uring_ && size <= kMaxUringWrite)
-    co_return co_await uring_->write(*direct_, offset, aligned_copy(content));
+  try {
+    if (uring_ && size <= kMaxUringWrite)
+      co_return co_await uring_->write(*direct_, offset, aligned_copy(content));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
   co_await in_background([file = *direct_, offset, content = std::move(content)] {
     file->write(offset, {aligned_copy(content)});
   });

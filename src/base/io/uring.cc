@@ -64,8 +64,11 @@ void Uring::end_writes() {
       write->ended.set();
     } else {
       const std::string why = std::generic_category().message(result->res < 0 ? -result->res : EIO);
-      write->ended.fail(std::make_exception_ptr(
-          Error(ErrorCode::kFailed, "cannot write {}: {}", write->file->path().string(), why)));
+      // The kernel cancels a write for which it may start no worker.
+      const bool was_refused = result->res == -ECANCELED || result->res == -EAGAIN;
+      write->ended.fail(
+          std::make_exception_ptr(Error(was_refused ? ErrorCode::kUnavailable : ErrorCode::kFailed,
+                                        "cannot write {}: {}", write->file->path().string(), why)));
     }
     writes_.remove_if([&](const Write& other) { return &other == write; });
   }
