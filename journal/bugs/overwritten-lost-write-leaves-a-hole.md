@@ -96,3 +96,9 @@ Being honest afterwards is today's rule: the moments are unproven, and a differe
 | Open a gap over the intents beyond 16 MiB | A large trim that waits through an honest power cut leaves the same intent, and a crash must cost no gap |
 | Beyond 16 MiB, follow only what reads as zeros | It covers a lost trim, and sends next to nothing. But on a device the start would read all of a range that was zeros already, and large writes are left |
 | Refuse a recheck's moments if the state directory had failed | The disks may all have been honest, and then right moments are refused |
+
+## Refusing the moment
+
+Moments under a recheck are refused until it has compared every byte. If it finds a difference they are a gap, and if it cannot finish they stay unproven. After a power cut of everything, `latest` is held back until the comparison ends.
+
+`tests/known_issues/fixed/overwritten-lost-write-leaves-a-hole.py`.

@@ -54,13 +54,20 @@ class Cluster:
         return Point(group, name, called, time.time_ns())
 
     def try_restore(
-        self, point: Point | str, to: Path, from_store: bool = False, as_of: str = "", **options: Any
+        self,
+        point: Point | str,
+        to: Path,
+        from_store: bool = False,
+        as_of: str = "",
+        unproven: bool = False,
+        **options: Any,
     ) -> Result:
         options.setdefault("expect", None)
+        words = ("restore", point, "--to", to, *(("--unproven",) if unproven else ()))
         if from_store:  # with no config
             source = ("--from-store", self.kit, *(("--as-of", as_of) if as_of else ()))
-            return run(VARVE, "restore", point, "--to", to, *source, env=self.env, **options)
-        return self.varve("restore", point, "--to", to, **options)
+            return run(VARVE, *words, *source, env=self.env, **options)
+        return self.varve(*words, **options)
 
     def restore(self, point: Point | str, from_store: bool = False, as_of: str = "") -> Path:
         """Returns a new folder of VOL.img."""

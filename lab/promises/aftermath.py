@@ -126,11 +126,11 @@ class Aftermath:
                 return time.time_ns()
 
     def judge_blackout(self, lost: Point) -> None:
-        """The hosts must find the loss themselves. Until then that moment is refused, or unproven."""
+        """The hosts must find the loss themselves. Until then that moment is given only as unproven."""
         group = lost.group
 
         def is_in_a_gap() -> bool:
-            restore = attempt_restore(self.lab, lost, False)
+            restore = attempt_restore(self.lab, lost, False, unproven=True)
             if restore.exit_code == 0 and not restore.unproven:
                 self.note("blackouts", f"{lost} was restored as proven, without the writes that were lost")
             return restore.exit_code == IN_GAP

@@ -42,7 +42,7 @@ class Restore:
     message: str
     images: str
     served: bool = False  # read from `varve serve`
-    unproven: bool = False  # it said that the moment may lack saved writes
+    unproven: bool = False  # it had --unproven, and said that the moment may lack saved writes
     suspect: bool = False  # it said that the primary may have held other bytes then
     held_back_to: int = 0  # it said that `latest` is this moment, and not the present
 

@@ -47,7 +47,7 @@ def clone_host(v: Victims) -> Iterator[str]:
 
 
 def give_up_too_soon(v: Victims) -> Iterator[str]:
-    """It dies with every node. The present is refused until it is given up, and is then marked."""
+    """It dies with every node. Even once it is given up, the present takes --unproven, and is marked."""
     name = v.host_of(VOLUME)
     v.kill(name, *v.nodes)
     v.start(*v.nodes)
@@ -62,7 +62,9 @@ def give_up_too_soon(v: Victims) -> Iterator[str]:
         note(v.lab.dir, Breach(f"{later} was not refused, though its host had not vouched"))
     v.lab.varve("give-up", v.lab.group(MEDDLED)["volumes"][0]["host"], "--group", MEDDLED, "--yes")
     for from_store in (False, True):
-        note(v.lab.dir, restore := attempt_restore(v.lab, later, from_store))
+        if attempt_restore(v.lab, later, from_store).exit_code != IN_GAP:
+            note(v.lab.dir, Breach(f"{later} was not refused, though nobody had asked for an unproven one"))
+        note(v.lab.dir, restore := attempt_restore(v.lab, later, from_store, unproven=True))
         if restore.exit_code or not restore.unproven:
             note(v.lab.dir, Breach(f"{later} was not restored as unproven: {restore.message}"))
     yield name
@@ -132,7 +134,7 @@ def _meddle(v: Victims, how: str, change: Callable[[], None], pause: float) -> N
 def require_no_gap_at(v: Victims, point: Point, later_event: str) -> None:
     """No write is acknowledged while a splitter is down, so such a moment lacks none."""
     v.lab.wait(point.group, "protected")
-    if attempt_restore(v.lab, point, from_store=False).exit_code == IN_GAP:
+    if attempt_restore(v.lab, point, from_store=False, unproven=True).exit_code == IN_GAP:
         note(v.lab.dir, Breach(f"{point} is refused, though it came before {later_event}"))
 
 

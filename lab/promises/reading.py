@@ -18,11 +18,6 @@ from lab.promises.events import Restore
 HUNG, UNREACHABLE, IN_GAP, NOT_RETAINED, DAMAGED = -1, 3, 4, 5, 6
 
 
-def _restore(cluster: Cluster, point: Point, images: Path, from_store: bool) -> tuple[int, str]:
-    result = cluster.try_restore(point, images, from_store)
-    return result.returncode, result.stderr
-
-
 def _listens(address: Path) -> bool:
     with socket.socket(socket.AF_UNIX) as connection:
         return connection.connect_ex(str(address)) == 0
@@ -65,19 +60,25 @@ def _serve(cluster: Cluster, point: Point, images: Path, from_store: bool) -> tu
         return 0, log.read_text()
 
 
-def attempt_restore(cluster: Cluster, point: Point, from_store: bool, served: bool = False) -> Restore:
+def attempt_restore(
+    cluster: Cluster, point: Point, from_store: bool, served: bool = False, unproven: bool = False
+) -> Restore:
     images = cluster.fresh_path(f"images-{time.time_ns()}-")
     asked = time.time_ns()
     try:
-        code, message = (_serve if served else _restore)(cluster, point, images, from_store)
+        if served:
+            code, message = _serve(cluster, point, images, from_store)
+        else:
+            result = cluster.try_restore(point, images, from_store, unproven=unproven)
+            code, message = result.returncode, result.stderr
     except (TimeoutExpired, TimeoutError) as error:
         code, message = HUNG, str(error)
     held_back = re.search(r"@latest is (\S+), the last proven moment", message)
     return Restore(
         *(point.group, point.name, point.earliest, point.latest, from_store),
-        *(asked, time.time_ns(), code, message[-400:], images.name),
+        *(asked, time.time_ns(), code, message[-800:], images.name),
         served=served,
-        unproven=" is unproven: " in message,
+        unproven=unproven and " is unproven: " in message,
         suspect=" is suspect: " in message,
         held_back_to=parse_time(held_back[1]) if held_back else 0,
     )

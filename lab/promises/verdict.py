@@ -24,6 +24,11 @@ from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_rest
 FOREVER = 2**63 - 1
 LONGEST_LAG = 300
 LONGEST_COLLECTION = 300
+UNCONFIRMED = 2 * SECOND  # so long before a leader's loss, its labels may be
+
+# These may leave moments unproven for good: the first in any group, the second in a `gap` group too.
+DOUBLE_FAULTS = ("kill node and host", "kill everything", "give up a host")
+HOST_FAULTS = ("kill splitter", "crash host", "restart splitter", "replace splitter", "step clocks")
 
 
 def _ranges(listed: list[dict[str, str]]) -> list[tuple[int, int]]:
@@ -49,6 +54,7 @@ class Verdict:
         self.groups += sorted(self.edits)
         self.policies = {group: cluster.group(group)["policy"] for group in self.groups}
         self.gaps: dict[str, list[tuple[int, int]]] = {}
+        self.doubts: dict[str, list[tuple[int, int]]] = defaultdict(list)
         self.digests: dict[str, str] = {}
         self.broken = [breach.what for breach in recall(cluster.dir, Breach)]
         self.sightings = recall(cluster.dir, Sighting)
@@ -66,6 +72,8 @@ class Verdict:
             self.cluster.wait(group, "shipped")
             self.gaps[group] = _ranges(self.cluster.group(group)["gaps"])
             self.judge_gaps(group, allowed=group in gap_groups)
+            self.doubts[group] = _ranges(self.cluster.group(group)["unproven"])
+            self.judge_doubts(group, may_go_alone=group in gap_groups)
         self.judge_waits()
         self.judge_stalls(gap_groups)
         self.judge_calm()
@@ -194,6 +202,14 @@ class Verdict:
             return ""
         if restore.exit_code == NOT_RETAINED and self.may_have_expired(restore):
             return ""
+        labelled, point = self.clocks.there(restore.point), self.clocks.here(restore.point)
+        if restore.exit_code == IN_GAP and any(
+            start < labelled.latest and labelled.earliest < end for start, end in self.doubts[restore.group]
+        ):
+            return ""
+        if restore.exit_code == NOT_RETAINED and "that time is unconfirmed" in restore.message:
+            around = self.faults_between(point.earliest - UNCONFIRMED, point.latest + UNCONFIRMED)
+            return "" if around else f"no fault explains it: {restore.message}"
         # While a host is away, nobody knows yet whether it has a gap to report.
         disturbed = not self.faults or self.faults_between(
             self.clocks.here(restore.point).earliest, restore.answered
@@ -267,6 +283,16 @@ class Verdict:
             stalled = any(fault.max_wait is None for fault in self.faults_between(begun.earliest, end))
             if not allowed or (self.faults and not stalled and self.slack == 1):
                 self.broken.append(f"{group} has a gap from {format_time(start)} with no cause")
+
+    def judge_doubts(self, group: str, may_go_alone: bool) -> None:
+        kinds = DOUBLE_FAULTS + (HOST_FAULTS if may_go_alone else ())
+        for start, end in self.doubts[group]:
+            during = self.clocks.here(replace(Point.at(group, start), latest=end))
+            if self.faults and not any(
+                fault.kind in kinds or fault.meddles_with or fault.copies_lost or fault.loses_state
+                for fault in self.faults_between(during.earliest, during.latest)
+            ):
+                self.broken.append(f"{group} is unproven from {format_time(start)} with no cause")
 
     def judge_waits(self) -> None:
         if errors := np.count_nonzero(self.writes["outcome"] == REFUSED):

@@ -8,6 +8,7 @@
 #include "base/util/units.h"
 #include "cli/reading.h"
 #include "cli/scratch_copy.h"
+#include "history/last_change.h"
 
 namespace varve::cli {
 namespace {
@@ -55,15 +56,21 @@ Task<> search(Invocation& invocation, const Options& options, Source& source, Ti
   if (found.bad == bad && at_bad == Verdict::kSkip)
     throw Error(ErrorCode::kFailed,
                 "the command cannot tell at --bad, and fails at no earlier moment: choose a later point");
-  Caveats caveats = caveats_of(source, found.good, found.good);
-  const Caveats of_bad = caveats_of(source, found.bad, found.bad);
+  Caveats caveats = caveats_of(source, Resolved{found.good}, found.good);
+  const Caveats of_bad = caveats_of(source, Resolved{found.bad}, found.bad);
   std::ranges::copy(of_bad.warnings, std::back_inserter(caveats.warnings));
+  const std::string last_good = co_await name_of_point(source, found.good);
+  const std::string first_bad = co_await name_of_point(source, found.bad);
+  const Mark good_change = co_await last_change(source, {found.good});
+  const Mark bad_change = co_await last_change(source, {found.bad});
   std::string text = fmt::format("The last moment that passes is {0}@{1}\nThe first that fails is {0}@{2}",
-                                 options.group, format_time(found.good), format_time(found.bad));
+                                 options.group, last_good, first_bad);
   if (found.skipped > 0) text += fmt::format("\n{} moments between them were skipped.", found.skipped);
   invocation.print({{"group", options.group},
-                    {"last_good", format_time(found.good)},
-                    {"first_bad", format_time(found.bad)},
+                    {"last_good", last_good},
+                    {"last_good_position", good_change.position.value},
+                    {"first_bad", first_bad},
+                    {"first_bad_position", bad_change.position.value},
                     {"skipped", found.skipped},
                     {"runs", runs},
                     {"unproven", caveats.is_unproven || of_bad.is_unproven},
@@ -102,6 +109,7 @@ const Registration kBisect([](CLI::App& varve) {
       ->type_name("POINT");
   add_trial_options(command, options.trial);
   add_reading_options(command, options.reading);
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve bisect shop --good -2h --bad latest --files -- ./has-orders-table.sh"});
 });
 

@@ -74,7 +74,9 @@ std::string full_name(const CLI::App& command) {
 
 std::string summarise(const CLI::App& command) {
   const auto given = command.get_options([](const CLI::Option* option) {
-    return (option->get_positional() || option->get_name() == "--all") && option->count() > 0;
+    return (option->get_positional() || option->get_name() == "--all" ||
+            option->get_name() == "--unproven") &&
+           option->count() > 0;
   });
   std::string summary = command.get_name();
   for (const CLI::Option* option : given) {

@@ -20,8 +20,11 @@ struct Difference {
   Json ranges = Json::array();
 };
 
-Json size_in(const Moment& moment, VolumeId volume) {
-  return moment.volumes().contains(volume) ? Json(moment.volumes().at(volume).size) : Json();
+Json size_in(const Moment& moment, const std::string& name) {
+  for (const auto& [id, volume] : moment.volumes()) {
+    if (volume.name == name) return volume.size;
+  }
+  return {};
 }
 
 std::string describe_sizes(const Json& before, const Json& after) {
@@ -34,9 +37,10 @@ std::string describe_sizes(const Json& before, const Json& after) {
 Task<> compare(Invocation& invocation, const Options& options, Moment& from, Moment& to) {
   Shapes volumes = to.volumes();
   volumes.insert(from.volumes().begin(), from.volumes().end());
-  std::map<VolumeId, Difference> found;
+  std::map<std::string, Difference> found;
+  for (const auto& [id, volume] : volumes) found.try_emplace(volume.name);
   co_await diff(from, to, {options.quick, options.reading.cache}, [&](VolumeId volume, Range range) {
-    Difference& difference = found[volume];
+    Difference& difference = found[volumes.at(volume).name];
     difference.bytes += range.length;
     ++difference.count;
     if (options.summary) return;
@@ -49,14 +53,13 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
   for (Moment* moment : {&from, &to}) co_await moment->confirm_at_end();
   Json list = Json::array();
   Table table{{"VOLUME", "SIZE", "CHANGED", "RANGES"}};
-  for (const auto& [id, volume] : volumes) {
-    Difference& difference = found[id];
-    list.push_back({{"name", volume.name},
-                    {"size_before", size_in(from, id)},
-                    {"size_after", size_in(to, id)},
+  for (auto& [name, difference] : found) {
+    list.push_back({{"name", name},
+                    {"size_before", size_in(from, name)},
+                    {"size_after", size_in(to, name)},
                     {"changed_bytes", difference.bytes},
                     {"ranges", std::move(difference.ranges)}});
-    table.push_back({volume.name, describe_sizes(size_in(from, id), size_in(to, id)),
+    table.push_back({name, describe_sizes(size_in(from, name), size_in(to, name)),
                      format_size(difference.bytes), std::to_string(difference.count)});
   }
   sort_rows(table);
@@ -65,10 +68,15 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
     std::ignore = std::fflush(stdout);
     fmt::print(stderr, "{}\n", format_table(table));
   }
+  Caveats caveats = caveats_of(from.source(), parse_group_point(options.from).point, from.mark().time);
+  const Caveats of_other = caveats_of(to.source(), parse_group_point(options.to).point, to.mark().time);
+  std::ranges::copy(of_other.warnings, std::back_inserter(caveats.warnings));
   invocation.print({{"group", from.source().group()},
                     {"from", format_time(from.mark().time)},
                     {"to", format_time(to.mark().time)},
-                    {"volumes", std::move(list)}},
+                    {"volumes", std::move(list)},
+                    {"unproven", caveats.is_unproven || of_other.is_unproven},
+                    {"warnings", caveats.warnings}},
                    options.summary ? format_table(table) : "");
 }
 
@@ -91,6 +99,7 @@ const Registration kDiff([](CLI::App& varve) {
                    "Fetch no data: what was rewritten with the same bytes may be listed too");
   command.add_flag("--summary", options.summary, "Only the totals for each volume");
   add_reading_options(command, options.reading);
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve diff shop@before-upgrade shop@latest --summary"});
 });
 

@@ -76,7 +76,9 @@ Task<std::vector<Waiting>> find_waiting_groups(ClusterClient& cluster, const Opt
 }
 
 std::string describe_risk(const std::vector<Waiting>& groups) {
-  std::string text = "These moments will become restorable with a warning, since their logs are unproven:\n";
+  std::string text =
+      "Nothing will wait for that host any more. These moments stay unproven, and restore only with "
+      "--unproven:\n";
   for (const Waiting& each : groups)
     text += fmt::format("  {}, after {}\n", each.group, format_time(each.proven_until));
   return text +
@@ -128,7 +130,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (failure) throw Error(*failure);
 
   Json rows = Json::array();
-  Table table{{"GROUP", "PROVEN UNTIL", "NEWEST POINT"}};
+  Table table{{"GROUP", "PROVEN UNTIL", "NEWEST, WITH --unproven"}};
   for (size_t i = 0; i < groups.size(); ++i) {
     const std::string proven = format_time(groups[i].proven_until);
     const std::optional<Timestamp>& point = newest[i];
@@ -146,7 +148,7 @@ Task<> run(Invocation& invocation, const Options& options) {
 
 const Registration kGiveUp([](CLI::App& varve) {
   auto [command, options] = add_command(
-      varve, "give-up", "Stop waiting for a lost host, so that later moments restore with a warning", run);
+      varve, "give-up", "Stop waiting for a lost host, so that its groups can go on without it", run);
   command.add_option("HOST", options.hosts, "The name in the host's certificate; may be repeated")
       ->required();
   command.add_option("--group", options.group, "Only in this group");

@@ -36,8 +36,9 @@ Task<> send_each(ClusterClient& cluster, const std::vector<const GroupChange*>& 
 
 bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
   const auto is_covered = [&](const RetentionTier& old) {
-    return old.span <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
-             return tier.span >= old.span && old.every % tier.every == 0s;
+    const Duration oldest = old.span + old.every;  // A point stays until its whole period is too old.
+    return oldest <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
+             return tier.span + tier.every >= oldest && old.every % tier.every == 0s;
            });
   };
   return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);

@@ -17,20 +17,23 @@ struct Options {
 
 std::string to_text(const std::string& group, const GroupActivity& activity, const VolumeActivity& volume) {
   const uint64_t most = std::max<uint64_t>(std::ranges::max(volume.steps, {}, &Activity::bytes).bytes, 1);
-  Table table{{group + "/" + volume.name, "WRITES", "RATE", "INCOMPRESSIBLE", ""}};
+  Table table{{group + "/" + volume.name, "WRITES", "RATE", "INCOMPRESSIBLE", "ZEROED", ""}};
   Timestamp from = activity.from;
   for (const Activity& step : volume.steps) {
     std::string bar((step.bytes * kBarWidth + most - 1) / most, '=');
     std::fill_n(bar.begin(), step.random_bytes * kBarWidth / most, '#');
     table.push_back({format_time(from), std::to_string(step.writes),
                      format_rate(static_cast<double>(step.bytes) / to_seconds(activity.step)),
-                     step.bytes == 0 ? "-" : fmt::format("{}%", 100 * step.random_bytes / step.bytes), bar});
+                     step.bytes == 0 ? "-" : fmt::format("{}%", 100 * step.random_bytes / step.bytes),
+                     step.zeroed_bytes == 0 ? "-" : format_size(step.zeroed_bytes), bar});
     from += activity.step;
   }
   std::string text = format_table(table) + "\n";
   for (const Suspicion& suspicion : volume.suspicions) {
-    text += fmt::format("Suspicious: {} began to fill with data that looks encrypted ({}) just after {}@{}\n",
-                        volume.name, format_size(suspicion.bytes), group, format_time(suspicion.last_before));
+    text += fmt::format("Suspicious: {} began to fill with data that looks encrypted ({}) {}\n", volume.name,
+                        format_size(suspicion.bytes),
+                        suspicion.point.empty() ? "before its oldest point"
+                                                : fmt::format("just after {}@{}", group, suspicion.point));
   }
   return text;
 }

@@ -83,7 +83,7 @@ std::string state_of(const mirror::GroupStatus& group) {
 }
 
 std::optional<Timestamp> newest_of(const mirror::GroupStatus& group) {
-  return group.held && !group.held->deleted ? newest_point(group.held->state) : std::nullopt;
+  return group.held && !group.held->deleted ? newest_exact_point(group.held->state) : std::nullopt;
 }
 
 std::string metrics_of(const mirror::Status& status, Timestamp started) {

@@ -18,6 +18,12 @@ struct Options {
   ReadingOptions reading{.is_hurried = true};
 };
 
+std::string_view flags_for(std::string_view type) {
+  if (type == "xfs") return ",nouuid";
+  if (type == "btrfs") return ",subvolid=5";                   // The top, which has every subvolume.
+  return type.starts_with("ext") ? ",errors=remount-ro" : "";  // Its superblock may ask for a panic.
+}
+
 class Mounts {
  public:
   explicit Mounts(const ScratchCopy& copy) : copy_(copy) {}
@@ -55,7 +61,6 @@ class Mounts {
 
  private:
   // One that cannot be mounted is reported and left out.
-  // The copy is writable, so that the file system can replay its journal. Then the mount turns read-only.
   Task<> add(const FileSystem& found, fs::path place) {
     make_folder(place);
     try {
@@ -66,19 +71,30 @@ class Mounts {
       left_out_.push_back({{"path", place}, {"type", found.type}, {"error", error.what()}});
       std::error_code ignored;
       fs::remove(place, ignored);  // An empty folder would pass for an empty file system.
-      co_return;
     }
-    std::vector<std::string> protect{"mount", "-o", "remount,bind,ro,nodev,nosuid,noexec", place};
-    co_await run_tool(std::move(protect), copy_.folder());
   }
 
+  // The copy is writable, so that the file system can replay its journal. That happens out of sight. The file
+  // system itself then turns read-only, since a flag of one mount does not reach other namespaces.
   Task<> mount(const FileSystem& found, fs::path place, std::string more_flags) {
+    const fs::path hidden = copy_.folder() / "mounting";
+    fs::create_directory(hidden);
     const std::string flags =
         fmt::format("loop,offset={},sizelimit={},nodev,nosuid,noexec{}{}", found.range.offset,
-                    found.range.length, found.type == "xfs" ? ",nouuid" : "", more_flags);
-    std::vector<std::string> words{"mount", "-t", found.type, "-o", flags, found.image, place};
-    co_await run_tool(std::move(words), copy_.folder());
-    mounted_[place] = found.type;
+                    found.range.length, flags_for(found.type), more_flags);
+    const std::vector<std::string> replay{"mount", "-t", found.type, "-o", flags, found.image, hidden};
+    const std::vector<std::string> protect{"mount", "--options-source=disable", "-o",
+                                           "remount,ro,nodev,nosuid,noexec", hidden};
+    const std::vector<std::string> bind{"mount", "--bind", hidden, place};
+    const std::vector<std::string> unmount{"umount", "--lazy", hidden};
+    const auto show = [&]() -> Task<> {
+      co_await run_tool(protect, copy_.folder());
+      co_await run_tool(bind, copy_.folder());
+      mounted_[place] = found.type;
+    };
+    const auto tidy = [&]() -> Task<> { co_await ask(unmount); };
+    co_await run_tool(replay, copy_.folder());
+    co_await finally(show(), tidy());
   }
 
   // Every device must be of this moment.
@@ -186,6 +202,7 @@ const Registration kMount([](CLI::App& varve) {
   command.add_option("DIR", options.folder, "Each volume appears as DIR/VOLUME")->required();
   add_volume_option(command, options.volumes);
   add_reading_options(command, options.reading);
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve mount files@-1h /mnt/past"});
 });
 

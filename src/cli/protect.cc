@@ -4,13 +4,16 @@
 
 #include <ranges>
 
+#include "base/runtime/background.h"
 #include "base/util/units.h"
 #include "cli/claims.h"
 #include "cli/command.h"
 #include "cli/listening.h"
 #include "cli/older_fill.h"
+#include "cli/reading.h"
 #include "config/pki.h"
 #include "history/standby/local_folder.h"
+#include "history/verified_disk.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
 #include "host/service/hook_shell.h"
@@ -30,6 +33,7 @@ struct Options {
   // journal/first-write.md.
   bool fill = false;
   std::vector<std::string> older_fills;
+  bool accepts_unproven = false;  // As in ReadingOptions.
   // Serves disks that are no point of history. Off, since a stale disk would silently become `latest`. Use it
   // after a refusal if that disk is the one you want. The gain is no figure: see
   // journal/which-disk.md.
@@ -91,6 +95,25 @@ Task<> serve(Invocation& invocation, const Options& options, service::Station& s
     name_main_process(*successor);
 }
 
+// A disk that hangs must not hold the others up.
+Task<std::map<std::string, Position>> find_verified_disks(std::map<std::string, std::string> paths) {
+  constexpr Duration kLookPatience = 2s;
+  std::map<std::string, Position> verified;
+  auto next = paths.begin();
+  co_await parallel_for(paths.size(), standby::kReleasesAtOnce, [&](size_t) -> Task<> {
+    const auto& disk = *next++;
+    try {
+      const auto position =
+          co_await with_timeout(kLookPatience, "looking at a disk",
+                                in_background([disk] { return find_verified(disk.second, disk.first); }));
+      if (position) verified[disk.first] = *position;
+    } catch (const Error& error) {
+      spdlog::debug("{}: {}", disk.first, error.what());
+    }
+  });
+  co_return verified;
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
   invocation.allow_exit_past_hung_calls();
   if (!device::declare_needed_for_writeback() && ::access("/dev/nbd0", F_OK) == 0)
@@ -100,6 +123,10 @@ Task<> run(Invocation& invocation, const Options& options) {
       .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
   settings.splitter.claims = parse_claims(options.from, settings.paths, options.fill);
   settings.splitter.fills = options.fill || !options.older_fills.empty();
+  settings.splitter.accepts_unproven = options.accepts_unproven;
+  for (const std::string& from : options.from) {
+    if (options.accepts_unproven) require_fixed_for_unproven(parse_point(from.substr(from.find('@') + 1)));
+  }
   if (options.fill) create_missing_files(settings.splitter.claims, settings.paths);
   for (const std::string& folder : options.older_fills) take_over_older_fill(folder, settings);
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
@@ -108,6 +135,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     const Claims claims = claims_for_standby(settings.splitter.claims, settings.splitter.supersedes_until,
                                              settings.paths, options.state);
     co_await standby::release_disks({disks.begin(), disks.end()}, claims);
+    settings.splitter.verified = co_await find_verified_disks(settings.paths);
   }
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);
@@ -146,6 +174,7 @@ const Registration kProtect([](CLI::App& varve) {
                 "The disks are empty: fill them from that point while they are served. With --from "
                 "NEW=GROUP@POINT they become a clone")
       ->needs("--from");
+  add_unproven_option(command, options.accepts_unproven)->needs("--from");
   command
       .add_option(
           "--finish-fill", options.older_fills,

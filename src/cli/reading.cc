@@ -44,8 +44,7 @@ void add_reading_options(CLI::App& command, ReadingOptions& options) {
   add_kit_option(command, options.kit);
   command
       .add_option("--give-up", options.given_up,
-                  "With --from-store: accept the moments that wait for this lost host, with a warning; may "
-                  "be repeated")
+                  "With --from-store: take this host as given up. Its doubtful moments still need --unproven")
       ->type_name("HOST")
       ->allow_extra_args(false)
       ->needs("--from-store");
@@ -53,6 +52,12 @@ void add_reading_options(CLI::App& command, ReadingOptions& options) {
   command.add_option("--scratch", options.scratch, "For temporary files, if not $TMPDIR or /var/tmp")
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory);
+}
+
+CLI::Option* add_unproven_option(CLI::App& command, bool& accepts_unproven) {
+  return command.add_flag("--unproven", accepts_unproven,
+                          "Take a time, bookmark or position that is not shown to be exact. It may lack "
+                          "acknowledged writes, or be torn");
 }
 
 Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
@@ -86,6 +91,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   co_await with_archive(invocation, options, [&](Archive& archive, ClusterClient* cluster) -> Task<> {
     Source source(archive, group, cluster);
     source.give_up(options.given_up);
+    if (options.accepts_unproven) source.accept_unproven();
     source.judge_only(options.volumes);
     co_await use_pinned(source, use);
   });
@@ -102,6 +108,7 @@ Task<std::unique_ptr<Moment>> open_moment(Source& source, Point point, const Rea
 Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,
                    std::function<Task<>(Moment&)> use) {
   const GroupPoint asked = parse_group_point(group_at_point);
+  if (options.accepts_unproven) require_fixed_for_unproven(asked.point);
   co_await with_history(invocation, options, asked.group, [&](Source& source) -> Task<> {
     std::unique_ptr<Moment> moment;
     co_await source.load_for(

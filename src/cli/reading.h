@@ -30,10 +30,14 @@ struct ReadingOptions {
   // Hosts whose word is not waited for, so that moments after their silence restore. Off, since those may
   // lack saved writes. Name a host that is gone for good. The gain is no figure: see journal/doubt.md.
   std::vector<std::string> given_up;
+  // Gives a doubtful moment, and marks it. Off, since it may lack acknowledged writes, be torn, or be of
+  // another time. Use it when the nearest exact point loses too much. See journal/exact-or-refused.md.
+  bool accepts_unproven = false;
   std::vector<std::string> volumes;  // The only ones that will be read, if any.
 };
 
 void add_reading_options(CLI::App& command, ReadingOptions& options);
+CLI::Option* add_unproven_option(CLI::App& command, bool& accepts_unproven);
 
 // The help for a GROUP@POINT.
 extern const std::string kPointHelp;

@@ -3,6 +3,7 @@
 #include "base/util/units.h"
 #include "cli/output.h"
 #include "node/admin/report_json.h"
+#include "stored/format/doubts.h"
 
 namespace varve::cli {
 namespace {
@@ -105,8 +106,8 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   const bool is_current = group.log || group.from_store;
   add_ranges(rows, "Restorable", group.restorable(), is_current && group.stored && group.stored->complete);
   add_ranges(rows, "Gaps", group.gaps(), is_current);
-  if (const auto unproven = group.state().unproven_stretches(); !unproven.empty())
-    add_ranges(rows, "With a warning", unproven, is_current, "acknowledged writes may be missing");
+  if (const auto unproven = doubtful_stretches(group.state()); !unproven.empty())
+    add_ranges(rows, "Unproven", unproven, is_current, "acknowledged writes may be missing");
   if (!group.state().suspect.empty())
     add_ranges(rows, "With a warning", group.state().suspect, is_current,
                "a primary may have held bytes that history lacks");

@@ -6,6 +6,7 @@
 #include "cli/restore_groups.h"
 #include "cli/scratch.h"
 #include "history/image_target.h"
+#include "history/verified_disk.h"
 
 namespace varve::cli {
 namespace {
@@ -39,6 +40,7 @@ std::set<VolumeId> ids_of(const Shapes& volumes) {
 
 Task<uint64_t> copy(Moment& moment, RestoreTarget& target, Disk& scratch, const Options& options,
                     RestoreOptions how) {
+  spdlog::info("restoring {}@{}", moment.source().group(), format_time(moment.mark().time));
   Progress progress("Restoring " + moment.source().group());
   how.progress = [&](uint64_t done, uint64_t total) { progress.update(done, total); };
   how.batch_bytes = options.reading.cache / 4 / how.batches_in_flight;
@@ -124,6 +126,8 @@ Task<> run(Invocation& invocation, const Options& options) {
     co_await confirm_overwriting(paths, moment, point, options.yes);
     const Sizes sizes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
                                                        : restore_onto(moment, volumes, options, paths));
+    for (const auto& [name, path] : paths)
+      mark_verified(path, moment.source().group() + "/" + name, moment.position());
     const std::string time = format_time(moment.mark().time);
     Table table{{"VOLUME", "SIZE", "IMAGE"}};
     for (const auto& [id, volume] : volumes)
@@ -142,7 +146,7 @@ Task<> run(Invocation& invocation, const Options& options) {
                                      moment, point);
     invocation.print(result, fmt::format("Restored and verified {}@{}{}: {} of data in {}.{}\n{}\n{}",
                                          moment.source().group(), time,
-                                         result["warnings"].empty() ? "" : " (with a warning)",
+                                         mark_of(result["unproven"], !result["warnings"].empty()),
                                          format_size(sizes.data), format_rough_duration(now() - began),
                                          sizes.moved < sizes.data ? fmt::format(" Only {} had to be fetched.",
                                                                                 format_size(sizes.moved))
@@ -175,6 +179,7 @@ const Registration kRestore([](CLI::App& varve) {
       ->needs(onto);
   command.add_flag("--yes", options.yes, "Do not ask before overwriting");
   add_reading_options(command, options.reading);
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve restore shop@-15m --to /srv/restored",
                          "varve restore shop@before-upgrade --onto data=/dev/vg0/data",
                          "varve restore shop@latest --to /srv/restored --from-store recovery-kit.toml",

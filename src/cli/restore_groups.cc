@@ -126,7 +126,8 @@ Json describe(const GroupRestore& group, const std::filesystem::path& folder, In
 std::vector<std::string> row_of(const GroupRestore& group, Instant began) {
   if (!group.restored) return {group.group, "NOT RESTORED"};
   const RestoreNote& note = *group.restored;
-  return {group.group, format_time(note.time) + (note.caveats.warnings.empty() ? "" : " (with a warning)"),
+  return {group.group,
+          format_time(note.time) + mark_of(note.caveats.is_unproven, !note.caveats.warnings.empty()),
           std::to_string(note.volumes.size()), format_size(note.bytes),
           group.was_whole ? "an earlier run" : format_rough_duration(group.ended - began)};
 }
@@ -168,6 +169,10 @@ void report(Invocation& invocation, const std::vector<GroupRestore>& groups, con
 Task<> restore_groups(Invocation& invocation, const GroupChoice& choice, std::string folder,
                       const ReadingOptions& reading) {
   std::vector<GroupRestore> groups = parse_named(choice);
+  if (reading.accepts_unproven) {
+    for (const GroupRestore& group : groups) require_fixed_for_unproven(parse_point(group.point));
+    if (choice.all) require_fixed_for_unproven(parse_point(choice.point));
+  }
   const Instant began = now();
   co_await with_archive(invocation, reading, [&](Archive& archive, ClusterClient* cluster) -> Task<> {
     if (choice.all) {
@@ -181,12 +186,18 @@ Task<> restore_groups(Invocation& invocation, const GroupChoice& choice, std::st
                         .scratch = reading.scratch.empty() ? folder : reading.scratch,
                         .memory = reading.cache / 4,
                         .given_up = reading.given_up,
+                        .accepts_unproven = reading.accepts_unproven,
                         .progress = std::bind_front(&Progress::update, &progress)};
     co_await restore_many(archive, cluster, groups, std::move(options));
   });
   std::erase_if(groups, [](const GroupRestore& group) { return !group.restored && !group.failure; });
   if (groups.empty()) throw Error(ErrorCode::kNotFound, "there is no group to restore");
   report(invocation, groups, folder, began);
+}
+
+const char* mark_of(bool is_unproven, bool has_warning) {
+  if (is_unproven) return " (unproven)";
+  return has_warning ? " (with a warning)" : "";
 }
 
 Json describe_images(const Shapes& volumes, const VolumePaths& paths) {

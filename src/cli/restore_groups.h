@@ -18,4 +18,7 @@ Task<> restore_groups(Invocation& invocation, const GroupChoice& choice, std::st
 
 Json describe_images(const Shapes& volumes, const VolumePaths& paths);
 
+// What follows a restored moment's time in the text.
+const char* mark_of(bool is_unproven, bool has_warning);
+
 }  // namespace varve::cli

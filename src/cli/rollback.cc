@@ -12,6 +12,7 @@ namespace {
 struct Options {
   std::string point;
   bool yes = false;
+  ReadingOptions reading;
 
   // Saves shipping the backlog and downloading what has changed, and stores nothing. Off, since damage that
   // nobody has found would then cost the present for good. It is for a store that takes no writes, or a
@@ -34,7 +35,7 @@ Task<> require_etcd(ClusterClient& cluster, std::string group) {
 Task<> run(Invocation& invocation, const Options& options) {
   const GroupPoint asked = parse_group_point(options.point);
   co_await require_etcd(invocation.cluster(), asked.group);
-  co_await with_moment(invocation, {}, options.point, [&](Moment& moment) -> Task<> {
+  co_await with_moment(invocation, options.reading, options.point, [&](Moment& moment) -> Task<> {
     const std::string& group = moment.source().group();
     const Caveats caveats = caveats_of(moment.source(), asked.point, moment.mark().time);
     if (caveats.is_held_back) {
@@ -107,6 +108,7 @@ const Registration kRollback([](CLI::App& varve) {
   command.add_flag("-y,--yes", options.yes, "Don't ask about volumes that have been retired since");
   command.add_flag("--no-undo-check", options.skips_undo_check,
                    "Overwrite the present without reading it back from the store. It may be lost for good");
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve rollback shop@before-upgrade"});
 });
 

@@ -71,6 +71,13 @@ Task<> ScratchCopy::show_as_files() {
   }
 }
 
+void ScratchCopy::require_files_shown() {
+  for (auto& [file, fuse] : files_) {
+    if (fuse.poll())
+      throw Error(ErrorCode::kFailed, "the nbdfuse that showed {} has ended", file.filename().string());
+  }
+}
+
 void add_trial_options(CLI::App& command, TrialOptions& options) {
   command
       .add_option(
@@ -95,6 +102,7 @@ Task<int> run_trial(Moment& moment, const TrialOptions& options, const ReadingOp
   co_await moment.confirm_at_end();
   // A command that was refused a read or a write has said nothing about the moment.
   if (const auto& failure = copy.read_failure()) throw Error(*failure);
+  copy.require_files_shown();
   co_return code;
 }
 

@@ -29,6 +29,9 @@ class ScratchCopy {
   // Shows each volume as images()/VOLUME.img, through nbdfuse.
   Task<> show_as_files();
 
+  // Throws if one of those has ended, so that its file has failed.
+  void require_files_shown();
+
  private:
   std::string group_;
   Shapes volumes_;

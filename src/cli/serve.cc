@@ -59,6 +59,7 @@ const Registration kServe([](CLI::App& varve) {
   command.add_flag("--writable", options.writable,
                    "Take writes into a scratch layer, which is dropped at the end");
   add_reading_options(command, options.reading);
+  add_unproven_option(command, options.reading.accepts_unproven);
   add_examples(command, {"varve serve shop@-15m --listen unix:/run/past.sock --writable"});
 });
 

@@ -12,7 +12,7 @@ Task<GroupReport> read_group(Bucket bucket, std::string name) {
   const Catalogue catalogue = co_await find_catalogue(bucket, std::move(name));
   GroupReport report{.group = catalogue.group, .from_store = true};
   report.stored = {catalogue.state, co_await load_retention(bucket, catalogue.timeline)};
-  report.ship.shipped_until = newest_point(catalogue.state);
+  report.ship.shipped_until = newest_exact_point(catalogue.state);
   if (catalogue.later_is_damaged) report.ship.trouble = "a later catalogue is damaged or missing";
   co_return report;
 }

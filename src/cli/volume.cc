@@ -198,7 +198,7 @@ Task<bool> have_it_vouch(ClusterClient& cluster, const VolumeName& name) {
 void warn_of_withholding(const VolumeName& name, const VolumeState& volume) {
   spdlog::warn(
       "the splitter on {0} has not vouched for {1} since {2}. The group's moments from then until now stay "
-      "refused, as in a gap, until `varve give-up {0}` lets them restore with a warning",
+      "refused unless a command has --unproven, and listed among the gaps until `varve give-up {0}`",
       volume.awaited_host(), name.text(), format_time(volume.settled_until(Timestamp::max())));
 }
 

@@ -98,10 +98,8 @@ Task<> wait_until_whole(ClusterClient& cluster, const std::string& group, Instan
   }
 }
 
-Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& group, Instant deadline) {
-  // Fixed first, so that a failover does not move the goal.
-  const LogStatus status =
-      co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& group, const LogStatus& status,
+                                   Instant deadline) {
   WaitShippedRequest request{
       .group = status.group.id, .patience = left_until(deadline), .until = status.state.time};
   try {
@@ -117,6 +115,25 @@ Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& gr
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kNotLeader) throw;
     throw Error(ErrorCode::kUnavailable, "timed out: {}", error.what());
+  }
+}
+
+// The store may have a write only in doubtful moments, which do not count.
+Task<Timestamp> wait_until_restorable(ClusterClient& cluster, const std::string& group, Instant deadline) {
+  // Fixed first, so that a failover does not move the goal.
+  const LogStatus status =
+      co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+  Timestamp written;
+  for (const auto& [id, volume] : status.state.volumes) written = std::max(written, volume.written_at);
+  while (true) {
+    const Timestamp exact = co_await wait_until_shipped(cluster, group, status, deadline);
+    if (exact >= written) co_return exact;
+    if (now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable,
+                  "timed out: the moments of {} after {} are unproven. A restore of one says why", group,
+                  format_time(exact));
+    }
+    co_await sleep_for(250ms);
   }
 }
 
@@ -136,7 +153,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     co_await require_sound_fills(invocation.cluster(), options.group);
   }
   if (options.until_shipped)
-    time = co_await wait_until_shipped(invocation.cluster(), options.group, deadline);
+    time = co_await wait_until_restorable(invocation.cluster(), options.group, deadline);
   const std::string_view state = options.until_shipped ? "shipped" : "protected";
   invocation.print({{"group", options.group}, {"state", state}, {"time", format_time(time)}},
                    fmt::format("{} is {} as of {}.", options.group, state, format_time(time)));

@@ -6,8 +6,9 @@
 namespace varve {
 
 struct Suspicion {
-  Timestamp last_before;  // The moment just before the first such write.
+  Timestamp last_before;  // The last point before the first such write.
   uint64_t bytes = 0;     // By which they then outnumbered the others.
+  std::string point;      // As commands take it. Empty if no point is left from before.
 };
 
 struct VolumeActivity {

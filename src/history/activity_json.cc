@@ -13,11 +13,14 @@ Json describe_volume(const GroupActivity& activity, const VolumeActivity& volume
     steps.push_back({{"from", format_time(activity.from + (activity.step * steps.size()))},
                      {"writes", step.writes},
                      {"bytes", step.bytes},
-                     {"incompressible_bytes", step.random_bytes}});
+                     {"incompressible_bytes", step.random_bytes},
+                     {"zeroed_bytes", step.zeroed_bytes}});
   }
   Json suspicions = Json::array();
   for (const Suspicion& suspicion : volume.suspicions)
-    suspicions.push_back({{"last_before", format_time(suspicion.last_before)}, {"bytes", suspicion.bytes}});
+    suspicions.push_back({{"last_before", format_time(suspicion.last_before)},
+                          {"point", suspicion.point.empty() ? Json() : Json(suspicion.point)},
+                          {"bytes", suspicion.bytes}});
   return {{"name", volume.name}, {"steps", steps}, {"suspicious", suspicions}};
 }
 

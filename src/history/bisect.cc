@@ -37,10 +37,10 @@ class Sample {
   uint64_t stride_ = 1;
 };
 
-// Restorable moments strictly between the two: after each change if those are few, or else after each
+// Points strictly between the two: after each change if those are few or it `reads_all`, or else after each
 // segment.
 Task<std::vector<Timestamp>> find_candidates(Source& source, const Catalogue& catalogue, Timestamp good,
-                                             Timestamp bad) {
+                                             Timestamp bad, bool reads_all) {
   const Bucket& bucket = source.archive().bucket;
   Sample sample(good, bad);
   const auto add_all = [&](const Changes& changes) {
@@ -51,20 +51,19 @@ Task<std::vector<Timestamp>> find_candidates(Source& source, const Catalogue& ca
   std::vector<SegmentRef> segments;
   co_await for_each_span(bucket, catalogue.timeline, after, {bad}, [&](const Span& span) -> Task<> {
     for (const SegmentRef& segment : segments_between(span, after, {bad})) {
-      if (segments.size() <= kMostSegmentsToRead) segments.push_back(segment);
+      if (reads_all || segments.size() <= kMostSegmentsToRead) segments.push_back(segment);
       sample.add(segment.last.time);
     }
     co_return;
   });
-  if (segments.size() <= kMostSegmentsToRead) {
+  if (reads_all || segments.size() <= kMostSegmentsToRead) {
     co_await for_each_segment(bucket, segments, add_all);
     co_await for_each_unshipped(source, catalogue.state, {bad}, add_all);
   }
   std::ranges::copy(kept.points, std::back_inserter(sample.times));
   sample.times.push_back(kept.all_since);
 
-  const GroupState state =
-      bad > catalogue.state.settled_until() ? (co_await source.status()).state : catalogue.state;
+  const GroupState state = source.view_of(source.newest_state());
   std::vector<Timestamp> times;
   for (const Timestamp time : sample.times) {
     for (const auto point : {point_at_or_before(time, state, kept), point_at_or_after(time, state, kept)}) {
@@ -82,17 +81,19 @@ Task<Bisection> bisect(Source& source, Timestamp good, Timestamp bad,
                        std::function<Task<Verdict>(Timestamp time, size_t left)> judge) {
   std::set<Timestamp> skipped;
   const Timestamp whole_since = (co_await source.catalogue())->timeline.all_since;
-  while (true) {
+  for (bool reads_all = false;;) {
     std::vector<Timestamp> times;
     co_await with_fresh_catalogue(source, co_await source.catalogue(), [&](auto catalogue) -> Task<> {
       if (std::min(catalogue->timeline.all_since, bad) > std::max(whole_since, good)) {
         throw Error(ErrorCode::kNotRetained,
                     "retention has thinned the moments of {} that were left to search", source.group());
       }
-      times = co_await find_candidates(source, *catalogue, good, bad);
+      times = co_await find_candidates(source, *catalogue, good, bad, reads_all);
     });
     const size_t passed_over = std::erase_if(times, [&](Timestamp time) { return skipped.contains(time); });
-    if (times.empty()) co_return Bisection{good, bad, passed_over};
+    // A segment whose end cannot be judged may have a moment that can.
+    if (times.empty() && (passed_over == 0 || std::exchange(reads_all, true)))
+      co_return Bisection{good, bad, passed_over};
     for (Verdict verdict = Verdict::kGood; !times.empty();) {
       // The neighbours of a moment that cannot be judged are likely to be the same.
       const Timestamp time =

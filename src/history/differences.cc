@@ -33,6 +33,8 @@ class Side {
   Extents::const_iterator end_;
 };
 
+}  // namespace
+
 CellPairs compare_maps(const Extents& candidates, const Extents& older, const Extents& newer,
                        SpotRange window) {
   CellPairs cells;
@@ -52,8 +54,6 @@ CellPairs compare_maps(const Extents& candidates, const Extents& older, const Ex
   }
   return cells;
 }
-
-}  // namespace
 
 Differences::Differences(Moment& older, Moment& newer, SpotRange bounds, FindTouched find_touched)
     : older_(older), newer_(newer), rest_(bounds), find_touched_(std::move(find_touched)) {}

@@ -13,6 +13,10 @@ struct CellPairs {
   Extents newer;
 };
 
+// Where two sorted lists of extents differ, inside the `candidates` and the `window`.
+CellPairs compare_maps(const Extents& candidates, const Extents& older, const Extents& newer,
+                       SpotRange window);
+
 class Differences {
  public:
   // Gives what was touched between the two moments, from the start of the bounds on. It is used if that is

@@ -22,11 +22,15 @@ constexpr SealedKind kProgressKind{"varve restore", 1};
 
 std::string partial_name(const VolumeShape& volume) { return volume.name + ".partial"; }
 
+}  // namespace
+
 std::string fingerprint(const fs::path& image) {
   std::error_code ignored;
   return fmt::format("{} {}", identity_of(image),
                      fs::last_write_time(image, ignored).time_since_epoch().count());
 }
+
+namespace {
 
 class ComparedImage : public ComparedDisk {
  public:
@@ -181,9 +185,9 @@ bool FolderTarget::is_begun(const fs::path& folder) {
   return fs::exists(folder / kStaging, ignored);
 }
 
-std::map<VolumeId, std::string> FolderTarget::identities() const {
+std::map<VolumeId, std::string> FolderTarget::fingerprints() const {
   std::map<VolumeId, std::string> found;
-  for (const auto& [id, volume] : saved_.volumes) found[id] = identity_of(staged(partial_name(volume)));
+  for (const auto& [id, volume] : saved_.volumes) found[id] = fingerprint(staged(partial_name(volume)));
   return found;
 }
 

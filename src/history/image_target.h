@@ -55,7 +55,7 @@ class FolderTarget : public ImageTarget {
   Task<> reached(Piece done) override;
 
   // Of the images, before they are published.
-  std::map<VolumeId, std::string> identities() const;
+  std::map<VolumeId, std::string> fingerprints() const;
 
   // The moment of those images.
   static std::optional<Begun> find_begun(const std::filesystem::path& folder);
@@ -93,5 +93,8 @@ class FolderTarget : public ImageTarget {
   bool is_resumable_ = true;
   std::optional<LocalDisk> staging_;
 };
+
+// The identity of a file, a space, and the time of its last write.
+std::string fingerprint(const std::filesystem::path& image);
 
 }  // namespace varve

@@ -82,6 +82,7 @@ Task<> Moment::confirm() {
 Task<> Moment::confirm_at_end() {
   co_await source_.look_once_more();
   co_await confirm();
+  if (mark_.time != Timestamp::max()) co_await check_no_doubt_is_known(source_, mark_.time);
 }
 
 Task<Scan> Moment::scan(SpotRange range) {
@@ -125,10 +126,23 @@ Task<> Moment::scan_all(SpotRange range, std::function<Task<>(Extents)> use) {
 }
 
 Task<std::vector<Filled>> Moment::fetch(Extents extents, Fetching how) {
+  std::exception_ptr outage;
   try {
     co_return co_await fetch_once(extents, how);
   } catch (const Error& error) {
-    if (!may_have_moved(error)) throw;
+    if (error.code() == ErrorCode::kUnavailable && std::ranges::any_of(extents, is_unshipped)) {
+      outage = std::current_exception();
+    } else if (!may_have_moved(error)) {
+      throw;
+    }
+  }
+  if (outage) {  // The journals may be out of reach, and the store may have those writes by now.
+    const auto newest = co_await source_.reload();
+    const auto is_missing = [&](const Extent& extent) {
+      return is_unshipped(extent) && Position{extent.piece.offset} > newest->state.position;
+    };
+    if (std::ranges::any_of(extents, is_missing)) std::rethrow_exception(outage);
+    co_await open_on(newest);
   }
   std::vector<Filled> filled;
   co_await retry([&](Opened& opened) -> Task<> {

@@ -11,6 +11,7 @@
 #include "history/point_refusal.h"
 #include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/doubts.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -22,15 +23,44 @@ constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for ru
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 constexpr Duration kWaitForVerdict = 30s;  // Two searches of the store's clock, and the pauses before them.
 
-// The newest state once `time` is settled, or once it is clear that it will not be soon.
-Task<GroupState> wait_until_settled(Source& source, GroupState state, Timestamp time) {
-  const Instant began = now();
-  while (time > state.settled_until() && time <= state.time + kClockSlack &&
-         find_outage(state.gaps, time) == nullptr) {
-    const bool has_just_recovered = std::ranges::any_of(state.volumes, [&](const auto& entry) {
-      return entry.second.must_vouch() && state.time < entry.second.doubted_at + kWaitForDoubt;
-    });
-    if (now() - began > (has_just_recovered ? kWaitForDoubt : kWaitForVouch)) break;
+constexpr std::string_view kLacksNote =
+    "neither etcd nor every host answers, so nothing shows that the journals have lost no write";
+
+// Bookmarks, positions, `latest` and an alert's last clean moment name records, so no clock affects them.
+bool needs_clock(const Point& point, Timestamp time, const GroupState& state) {
+  if (std::holds_alternative<Duration>(point)) return true;
+  return std::holds_alternative<Timestamp>(point) && time <= state.time &&
+         std::ranges::none_of(state.live_alerts(),
+                              [&](const auto& alert) { return alert.second.last_clean == time; });
+}
+
+// Writes that arrive late make whole states, but a bookmark or a time among them may be in a bypass.
+bool may_be_in_bypass(const Point& point, Timestamp time, const GroupState& state) {
+  const bool names_an_instant = std::holds_alternative<std::string>(point) || needs_clock(point, time, state);
+  return std::ranges::any_of(silences(state), [&](const Silence& silence) {
+    return time != silence.written_at && time > (names_an_instant ? silence.since : silence.whole_until());
+  });
+}
+
+// How long it is worth waiting for a verdict on `time`. Zero if it has one.
+Duration patience_for(const Source& source, const Point& point, Timestamp time, const GroupState& state) {
+  if (time > state.time + kClockSlack || find_outage(state.gaps, time) != nullptr) return 0s;
+  bool is_open = time > state.settled_until() || source.lacks_note(time) ||
+                 (!std::holds_alternative<Latest>(point) && may_be_in_bypass(point, time, state));
+  if (needs_clock(point, time, state) && state.unconfirmed_after.value_or(time) < time) return kWaitForDoubt;
+  for (const auto& [id, volume] : state.volumes) {
+    if (!awaits_proof(volume, time)) continue;
+    const bool is_at_work = state.time < volume.clean_at + kWaitForVouch;
+    if (is_at_work || (volume.must_vouch() && state.time < volume.doubted_at + kWaitForDoubt))
+      return kWaitForDoubt;
+    is_open = true;
+  }
+  return is_open ? kWaitForVouch : 0s;
+}
+
+// The newest state once `time` has its verdict, or once it is clear that it will have none soon.
+Task<GroupState> wait_until_settled(Source& source, Point point, GroupState state, Timestamp time) {
+  for (const Instant began = now(); now() - began < patience_for(source, point, time, state);) {
     co_await sleep_for(100ms);
     state = (co_await source.status()).state;
   }
@@ -67,40 +97,47 @@ GroupState without_spoiled(const Catalogue& catalogue, const GroupState& state, 
 
 Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
                      bool is_shipped) {
-  if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
+  const GroupState view = source.view_of(state);
+  if (point_at_or_before(time, view, {catalogue.timeline.all_since}) == time) co_return;
+  const bool lacks_only_note =
+      source.lacks_note(time) && point_at_or_before(time, exact_view(state), {}) == time;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
-  if (point_at_or_before(time, state, kept) == time) co_return;
-  const GroupState whole = without_spoiled(catalogue, state, kept);
-  co_await refuse(source, refusal_of(source.group(), time, whole, kept, is_shipped), time, whole, kept);
-}
-
-// Bookmarks, positions, `latest` and an alert's last clean moment name records, so no clock affects them.
-bool needs_clock(const Point& point, Timestamp time, const GroupState& state) {
-  return std::holds_alternative<Duration>(point) ||
-         (std::holds_alternative<Timestamp>(point) && time <= state.time);
+  if (point_at_or_before(time, view, kept) == time) co_return;
+  const GroupState whole = without_spoiled(catalogue, view, kept);
+  const Error refusal = lacks_only_note ? refusal_of_doubt(source.group(), time, kLacksNote, whole, kept)
+                                        : refusal_of(source.group(), time, whole, kept, is_shipped);
+  co_await refuse(source, refusal, time, whole, kept);
 }
 
 std::optional<Error> clock_refusal(std::string_view group, const Point& point, Timestamp time,
                                    const GroupState& state) {
-  const bool counts_back = std::holds_alternative<Duration>(point);
   if (!needs_clock(point, time, state)) return std::nullopt;
   const std::vector<Outage> unplaced = unplaced_times(state);
   const Outage* stretch = find_outage(unplaced, time);
   // Counting back across a step would count time that never passed, or leave out time that did.
-  if (stretch == nullptr && counts_back && !unplaced.empty() &&
+  if (stretch == nullptr && std::holds_alternative<Duration>(point) && !unplaced.empty() &&
       unplaced.back().to.value_or(Timestamp::max()) > time)
     stretch = &unplaced.back();
-  if (stretch == nullptr) return std::nullopt;
-  for (const auto& [volume, alert] : state.live_alerts()) {
-    if (!counts_back && alert.last_clean == time) return std::nullopt;
+  const auto bounds = [](const Outage& times) {
+    return fmt::format("after {}{}", times.from == Timestamp{} ? "its start" : format_time(times.from),
+                       times.to ? " and before " + format_time(*times.to) : "");
+  };
+  constexpr std::string_view kWayOn =
+      "A bookmark, a position or latest can name its moments, and with `--unproven` a time is taken as "
+      "labelled.";
+  if (stretch != nullptr) {
+    return Error(ErrorCode::kNotRetained,
+                 "the nodes' clocks stepped or were in dispute, so no time {} says when a write to {} was "
+                 "made, and none can be counted back across that stretch. {}",
+                 bounds(*stretch), group, kWayOn);
   }
+  const std::vector<Outage> unconfirmed = unconfirmed_times(state);
+  stretch = find_outage(unconfirmed, time);
+  if (stretch == nullptr) return std::nullopt;
   return Error(
       ErrorCode::kNotRetained,
-      "the nodes' clocks stepped or were in dispute, so no time after {}{} says when a write to {} was "
-      "made, and none can be counted back across that stretch. A bookmark, a position or latest can name "
-      "its moments.",
-      stretch->from == Timestamp{} ? "its start" : format_time(stretch->from),
-      stretch->to ? " and before " + format_time(*stretch->to) : "", group);
+      "that time is unconfirmed: no second clock has borne out when the writes to {} {} were made. {}", group,
+      bounds(*stretch), kWayOn);
 }
 
 // The newest state, once it refuses `point` or no verdict on its time is awaited. A while ago depends on the
@@ -124,15 +161,50 @@ Task<GroupState> wait_until_judged(Source& source, Point point, Timestamp time, 
   co_return state;
 }
 
-Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Timestamp time,
-                   GroupState state) {
+// Whether `time` names the same writes by each of the clocks that differ.
+Task<bool> is_clear_of_skew(Source& source, Point point, Timestamp time, GroupState state) {
+  const std::optional<Duration> skew = skew_at(state, time);
+  if (!skew || find_outage(unconfirmed_times(state), time) != nullptr) co_return false;
+  const auto is_step = [&](const Outage& stretch) {
+    return stretch.to.value_or(state.time) > time &&
+           !(skew_at(state, stretch.from + 1ns) && skew_at(state, stretch.to.value_or(state.time) - 1ns));
+  };
+  if (std::holds_alternative<Duration>(point) && std::ranges::any_of(unplaced_times(state), is_step))
+    co_return false;
+  if (state.time < time + *skew && source.has_cluster()) {
+    co_await sleep_for(*skew);
+    state = (co_await source.status()).state;
+  }
+  if (state.time < time + *skew || state.outage_at(time - *skew) != nullptr ||
+      state.outage_at(time + *skew) != nullptr)
+    co_return false;
+  try {
+    co_return (co_await last_change(source, {time + *skew})).time < time - *skew;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kInGap) throw;
+  }
+  co_return false;
+}
+
+// Throws if `point` may name another moment than the one that is labelled `time`.
+Task<> check_naming(Source& source, const Catalogue& catalogue, Point point, Timestamp time,
+                    GroupState state) {
+  if (source.accepts_unproven()) co_return;
   state = co_await wait_until_judged(source, point, time, std::move(state));
-  const std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
-  if (!refusal) co_return;
+  std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
+  if (refusal && co_await is_clear_of_skew(source, point, time, state)) refusal.reset();
+  if (!refusal && !may_be_in_bypass(point, time, state)) co_return;
+  const GroupState view = source.view_of(state);
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
-  if (point_at_or_before(time, state, kept, Naming::kByTime) == time) throw Error(*refusal);  // Counted back.
-  const Error whole(refusal->code(), "{} {}", refusal->what(), nearest_points(time, state, kept));
-  co_await refuse(source, whole, time, state, kept);
+  const bool is_point = point_at_or_before(time, view, kept) == time;
+  if (!is_point && find_outage(unplaced_times(state), time) == nullptr)
+    co_return;  // That is the better reason.
+  if (refusal && point_at_or_before(time, view, kept, Naming::kByTime) == time)
+    throw Error(*refusal);  // Counted back.
+  const Error whole = refusal
+                          ? Error(refusal->code(), "{} {}", refusal->what(), nearest_points(time, view, kept))
+                          : refusal_of_doubt(source.group(), time, explain_doubt(state, time), view, kept);
+  co_await refuse(source, whole, time, view, kept);
 }
 
 // The last point at or before `time`, or `time` itself if there is none. An added volume's first copy holds
@@ -140,6 +212,8 @@ Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Time
 // if the copy has ended, and something else holds its end back, waiting for it is no way on.
 Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Timestamp time,
                                  GroupState state) {
+  time = date_of_latest(time, state);
+  state = source.view_of(std::move(state));
   const Outage* copy = find_outage(state.first_copies, std::min(time, state.settled_until()));
   if (copy == nullptr || !copy->to || *copy->to <= state.settled_until()) state.judge_only({});
   if (const auto recent = point_at_or_before(time, state, {catalogue.timeline.all_since})) co_return *recent;
@@ -152,7 +226,8 @@ Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Tim
 Task<Timestamp> time_of(Source& source, Position position) {
   const auto catalogue = co_await (source.has_cluster() ? source.reload() : source.catalogue());
   const bool is_in_journals = source.has_cluster() && position > catalogue->state.position;
-  const GroupState state = is_in_journals ? (co_await source.status()).state : catalogue->state;
+  if (is_in_journals) co_await source.status();
+  const GroupState state = exact_view(is_in_journals ? source.newest_state() : catalogue->state);
   if (position > state.position && catalogue->later_is_damaged) {
     throw Error(ErrorCode::kDamaged,
                 "the newest catalogue of {} is damaged or missing. The rest ends at {}{}", source.group(),
@@ -196,7 +271,7 @@ Task<Timestamp> resolve_in_store(Source& source, Point point) {
     throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing. {}", source.group(),
                 nearest_points(newest, catalogue->state, {}));
   }
-  co_await check_clock(source, *catalogue, point, time, catalogue->state);
+  co_await check_naming(source, *catalogue, point, time, catalogue->state);
   std::exception_ptr refusal;
   try {
     co_await check_against(source, *catalogue, time, catalogue->state, true);
@@ -216,11 +291,14 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   const auto catalogue = co_await source.reload();
   std::optional<Timestamp> time = fixed_time(point, *catalogue);
   // What is shipped and settled needs no leader, but one that answers may know of a gap that is not shipped.
-  if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
-    co_await source.ask_leader_for_gaps(kWaitForLeader);
+  if (time && point_at_or_before(
+                  *time, source.accepts_unproven() ? unproven_view(catalogue->state) : catalogue->state,
+                  {}) == time) {
+    if (co_await source.ask_leader_for_gaps(kWaitForLeader))
+      co_await wait_until_settled(source, point, source.newest_state(), *time);
     co_await check_no_gap_is_known(source, *time);
-    co_await check_clock(source, *catalogue, point, *time, source.newest_state());
-    co_await check_against(source, *catalogue, *time, catalogue->state, false);
+    co_await check_naming(source, *catalogue, point, *time, source.newest_state());
+    co_await check_against(source, *catalogue, *time, source.newest_state(), false);
     co_return *time;
   }
   // A gap is final. A leader only knows better where it ends.
@@ -230,8 +308,8 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   GroupState state = (co_await source.status()).state;
   const auto* ago = std::get_if<Duration>(&point);
   time = time.value_or(state.time - (ago == nullptr ? 0s : *ago));
-  state = co_await wait_until_settled(source, std::move(state), *time);
-  co_await check_clock(source, *catalogue, point, *time, state);
+  state = co_await wait_until_settled(source, point, std::move(state), *time);
+  co_await check_naming(source, *catalogue, point, *time, state);
   if (std::holds_alternative<Latest>(point)) {
     source.set_present(*time);
     time = co_await last_point_until(source, *catalogue, *time, state);
@@ -239,6 +317,20 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   co_await check_against(source, *catalogue, *time, state, false);
   co_await check_no_gap_is_known(source, *time);
   co_return *time;
+}
+
+// Why a moment outside the gaps is not shown to be the exact one that `point` names.
+std::optional<std::string> doubt_about(const Source& source, const Point& point, Timestamp time) {
+  const GroupState& state = source.newest_state();
+  if (time > state.settled_until() || is_in_gap_or_withheld(state, time))
+    return "it may lack acknowledged writes, since a host has not vouched for it";
+  if (find_outage(doubtful_stretches(state), time) != nullptr || may_be_in_bypass(point, time, state))
+    return explain_doubt(state, time);
+  if (source.lacks_note(time)) return std::string(kLacksNote);
+  if (clock_refusal(source.group(), point, time, state) ||
+      (needs_clock(point, time, state) && source.is_unjudged(time)))
+    return "no clock has confirmed its time, so it may be an earlier or a later moment";
+  return std::nullopt;
 }
 
 }  // namespace
@@ -261,7 +353,19 @@ GroupPoint parse_group_point(std::string_view text) {
   return {std::string(text.substr(0, at)), parse_point(text.substr(at + 1))};
 }
 
+bool is_fixed(const Point& point) {
+  return !std::holds_alternative<Latest>(point) && !std::holds_alternative<LatestStored>(point) &&
+         !std::holds_alternative<Duration>(point);
+}
+
+void require_fixed_for_unproven(const Point& point) {
+  if (is_fixed(point)) return;
+  throw Error(ErrorCode::kUsage,
+              "an unproven moment is given only for a fixed point: name a time, a bookmark or a position");
+}
+
 Task<Timestamp> resolve_point(Source& source, Point point) {
+  if (source.accepts_unproven()) require_fixed_for_unproven(point);
   for (int attempt = 1;; ++attempt) {
     try {
       if (const auto* position = std::get_if<Position>(&point))
@@ -280,6 +384,11 @@ Task<Timestamp> resolve_point(Source& source, Point point) {
   }
 }
 
+Task<std::string> name_of_point(Source& source, Timestamp time) {
+  if (!clock_refusal(source.group(), time, time, source.newest_state())) co_return format_time(time);
+  co_return fmt::format("{}{}", kPositionLabel, (co_await last_change(source, {time})).position);
+}
+
 Task<bool> names_begun(Source& source, Point point, Begun begun) {
   const auto catalogue = co_await source.catalogue();
   const auto* name = std::get_if<std::string>(&point);
@@ -292,13 +401,14 @@ Task<Timestamp> time_ago(Source& source, Duration ago) {
   if (!source.has_cluster()) co_return runtime().wall_time() - ago;
   const GroupState state = (co_await source.status()).state;
   const auto catalogue = co_await source.catalogue();
-  co_await check_clock(source, *catalogue, ago, state.time - ago, state);
+  co_await check_naming(source, *catalogue, ago, state.time - ago, state);
   co_return state.time - ago;
 }
 
 Task<> check_counted_back(Source& source, Timestamp time) {
   const GroupState state = co_await wait_until_judged(source, Duration(), time, source.newest_state());
-  if (const auto refusal = clock_refusal(source.group(), Duration(), time, state)) throw Error(*refusal);
+  const auto refusal = clock_refusal(source.group(), Duration(), time, state);
+  if (refusal && !co_await is_clear_of_skew(source, Duration(), time, state)) throw Error(*refusal);
 }
 
 Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
@@ -310,68 +420,36 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   const Timestamp present = source.has_cluster() && !is_stored                  ? source.present()
                             : state.is_protected() && !time_stands_still(state) ? state.time - kWaitForVouch
                                                                                 : state.time;
-  if (is_latest && (time < present || state.outage_at(time + 1ns) != nullptr)) {
+  // A silent host has saved nothing since, so that alone holds nothing back.
+  if (is_latest &&
+      (state.outage_at(time + 1ns) != nullptr ||
+       (time < present && point_at_or_before(present, view_without_bypasses(state), {}) != present) ||
+       source.lacks_note(present))) {
+    const GroupState view = source.view_of(state);
+    const Timestamp next = point_at_or_before(time + 1ns, view, {}) == time ? time + 1ns : present;
     caveats.is_held_back = true;
-    caveats.warnings.push_back(
-        fmt::format("{}@latest is {}, the last proven moment. Any later one is refused: {}", source.group(),
-                    format_time(time), explain(time + 1ns, state, !source.has_cluster()).second));
+    const Timestamp newest = newest_point(unproven_view(state)).value_or(time);
+    caveats.warnings.push_back(fmt::format(
+        "{}@latest is {}, the last proven moment. Any later one is refused: {}{}", source.group(),
+        format_time(time),
+        source.lacks_note(next) ? kLacksNote : explain(next, view, !source.has_cluster()).second,
+        newest > time ? fmt::format(". The newest that `--unproven` gives is {}", format_time(newest)) : ""));
   }
-  const std::vector<Outage> unproven = state.unproven_stretches();
-  const auto unchecked = std::ranges::find_if(
-      state.volumes, [&](const auto& entry) { return entry.second.unchecked_since.value_or(time) < time; });
-  if (unchecked != state.volumes.end()) {
+  if (const auto doubt = source.accepts_unproven() ? doubt_about(source, point, time) : std::nullopt) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(
-        fmt::format("{0}@{1} may not be exact, since the disk of {2} is unproven: it is not yet shown to "
-                    "have held its `--from`. See `varve wait {0} --checked`",
-                    source.group(), format_time(time), unchecked->second.name));
-  } else if (const Outage* stretch = find_outage(unproven, time)) {
-    caveats.is_unproven = true;
-    caveats.warnings.push_back(
-        fmt::format("{}@{} may not be exact, since its log is unproven: it has every write that the "
-                    "journals kept, but a host may have made more. Earlier writes may be missing though "
-                    "later ones are there. The last proven moment before it is {}",
-                    source.group(), format_time(time), format_time(stretch->from)));
-  }
-  if (source.lacks_note(time)) {
-    caveats.is_unproven = true;
-    caveats.warnings.push_back(
-        fmt::format("{}@{} may not be exact, since its log is unproven: it has every write that the "
-                    "journals hold, but etcd does not answer, so nothing shows that they have lost none, or "
-                    "that no host has gone on alone. Restore it again once etcd is back to be sure",
-                    source.group(), format_time(time)));
+        fmt::format("{}@{} is unproven: {}", source.group(), format_time(time), *doubt));
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {
     caveats.warnings.push_back(
-        fmt::format("{}@{} may not be exact, since a primary is suspect: history has every saved write, but "
-                    "the primary may have been changed behind its splitter's back at some time after {}",
+        fmt::format("{}@{} has every acknowledged write, but a primary is suspect: another program may have "
+                    "changed it behind its splitter's back at some time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
-  }
-  for (const auto& [id, volume] : state.volumes) {
-    const std::optional<Outage> silence = possible_bypass(state, volume);
-    if (!silence || !silence->contains(time)) continue;
-    caveats.warnings.push_back(
-        fmt::format("{}@{} may not be exact, since a host is silent: it is the group as it was at {}, when "
-                    "its host was last heard. It has every saved write, but none that the host has made in "
-                    "a bypass since",
-                    source.group(), format_time(time), format_time(silence->from)));
-    break;
-  }
-  const std::vector<Outage> unconfirmed = unconfirmed_times(state);
-  if (const Outage* stretch = find_outage(unconfirmed, time);
-      stretch != nullptr && needs_clock(point, time, state)) {
-    caveats.warnings.push_back(
-        fmt::format("{}@{} may not be exact, since its time is unconfirmed: it is a whole moment, but no "
-                    "second clock has borne out when the writes after {}{} were made, so it may be an "
-                    "earlier or a later one of that stretch. A bookmark or a position needs no clock",
-                    source.group(), format_time(time), format_time(stretch->from),
-                    stretch->to ? " and before " + format_time(*stretch->to) : ""));
-  }
-  if (source.may_lack_gaps()) {
-    caveats.warnings.push_back(
-        fmt::format("{0} has no leader that answers, so a gap that was found lately may be unknown. "
-                    "Once it has one, `varve group show {0}` tells whether {1} is in one",
-                    source.group(), format_time(time)));
+  } else if (source.may_lack_gaps()) {
+    caveats.warnings.push_back(fmt::format(
+        "{0}@{1} has every acknowledged write, but another program may have written a primary: {0} has "
+        "no leader that answers, and nor does etcd, so such a finding would be unknown",
+        source.group(), format_time(time)));
   }
   return caveats;
 }
@@ -389,18 +467,28 @@ Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp t
     throw Error(ErrorCode::kNotRetained, "{}@{} cannot be read: retention has thinned it away",
                 source.group(), format_time(time));
   }
-  // What a catalogue withholds may have been given up since, so that is for check_no_gap_is_known().
+  // A doubt that the catalogue has may have been settled since.
   const Outage* gap = find_outage(catalogue.state.gaps, time);
-  if (time < catalogue.timeline.all_since || (gap != nullptr && time <= catalogue.state.time))
+  const bool is_thinned = time < catalogue.timeline.all_since &&
+                          !(co_await load_retention(source.archive().bucket, catalogue.timeline)).keeps(time);
+  if (is_thinned || (gap != nullptr && time <= catalogue.state.time))
     co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 
 Task<> check_no_gap_is_known(Source& source, Timestamp time) {
-  if (source.outlasts_gaps()) co_return;
-  if (!is_in_gap_or_withheld(source.newest_state(), time)) co_return;
-  const GroupState state = source.newest_state();
+  if (source.outlasts_gaps() || !is_in_gap_or_withheld(source.newest_state(), time)) co_return;
+  const GroupState view = source.view_of(source.newest_state());
   const auto catalogue = co_await source.catalogue();
-  check_point(source.group(), time, state, {catalogue->timeline.all_since}, false);
+  check_point(source.group(), time, view,
+              {source.accepts_unproven() ? Timestamp{} : catalogue->timeline.all_since}, false);
+}
+
+Task<> check_no_doubt_is_known(Source& source, Timestamp time) {
+  if (source.outlasts_gaps() || source.accepts_unproven() ||
+      find_outage(doubtful_stretches(source.newest_state()), time) == nullptr)
+    co_return;
+  const auto catalogue = co_await source.catalogue();
+  co_await check_against(source, *catalogue, time, source.newest_state(), false);
 }
 
 }  // namespace varve

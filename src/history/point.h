@@ -36,10 +36,19 @@ struct GroupPoint {
 Point parse_point(std::string_view text);
 GroupPoint parse_group_point(std::string_view text);  // GROUP@POINT
 
-// May wait a few seconds for a moment to settle. Throws kInGap or kNotRetained, naming the nearest points
-// that work, and kNotFound for an unknown group or bookmark. `latest` is the present if that is a point, and
-// otherwise the last one before it, unless a first copy hides saved writes from it. Logs the warnings.
+// Whether it names the same moment whenever it is asked for. The second throws kUsage if not.
+bool is_fixed(const Point& point);
+void require_fixed_for_unproven(const Point& point);
+
+// Decides for every reader whether a moment is given: only an exact one is, unless the source accepts
+// unproven ones. May wait a few seconds for a doubt to be settled. Throws kInGap or kNotRetained, naming the
+// nearest points that work, and kNotFound for an unknown group or bookmark. `latest` is the present if that
+// is a point, and otherwise the last one before it, unless a first copy hides saved writes from it. Logs the
+// warnings.
 Task<Timestamp> resolve_point(Source& source, Point point);
+
+// A POINT that names this point: its time, or its position if the clocks cannot place that.
+Task<std::string> name_of_point(Source& source, Timestamp time);
 
 // Whether `point` is the time of that work, or a bookmark of it.
 Task<bool> names_begun(Source& source, Point point, Begun begun);
@@ -54,7 +63,7 @@ Task<> check_counted_back(Source& source, Timestamp time);
 // What the user must know of the `time` that `point` was resolved to.
 struct Caveats {
   bool is_held_back = false;  // It is `latest`, but later moments are refused.
-  bool is_unproven = false;   // It may lack saved writes.
+  bool is_unproven = false;   // It is doubtful, and was given on request.
   std::vector<std::string> warnings;
 };
 Caveats caveats_of(const Source& source, const Point& point, Timestamp time);
@@ -69,5 +78,8 @@ Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp t
 
 // Throws kInGap if the newest state that `source` has seen puts `time` inside a gap.
 Task<> check_no_gap_is_known(Source& source, Timestamp time);
+
+// The same for a doubt that has arisen since `time` was resolved.
+Task<> check_no_doubt_is_known(Source& source, Timestamp time);
 
 }  // namespace varve

@@ -7,21 +7,17 @@
 
 #include "base/util/units.h"
 #include "history/last_change.h"
+#include "stored/format/doubts.h"
 
 namespace varve {
 namespace {
 
 constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
 
-std::string how_to_give_up(const std::set<std::string>& hosts, bool is_shipped) {
-  return fmt::format(
-      "run `varve give-up {}`{}", fmt::join(hosts, " "),
-      is_shipped ? fmt::format(" (without a cluster, add `--give-up {}`)", fmt::join(hosts, " --give-up "))
-                 : "");
-}
+constexpr std::string_view kWayOn = "To have it all the same, name it with `--unproven`";
 
 // Says whose word `time` waits for, and how to go on.
-std::string explain_unsettled(const GroupState& state, Timestamp time, bool is_shipped) {
+std::string explain_unsettled(const GroupState& state, Timestamp time) {
   std::vector<std::string> volumes;
   std::set<std::string> hosts;
   for (const auto& [id, volume] : state.volumes) {
@@ -30,15 +26,15 @@ std::string explain_unsettled(const GroupState& state, Timestamp time, bool is_s
     hosts.insert(volume.awaited_host());
   }
   return fmt::format(
-      "it may be inside a gap, since no splitter has vouched for {}. Start the splitter, or if the "
-      "host is gone for good, {}",
-      fmt::join(volumes, ", "), how_to_give_up(hosts, is_shipped));
+      "it may be inside a gap, since no splitter has vouched for {}. Start the splitter, or if the host is "
+      "gone for good, run `varve give-up {}`. {}",
+      fmt::join(volumes, ", "), fmt::join(hosts, " "), kWayOn);
 }
 
 std::set<std::string> hosts_withholding(const GroupState& state, Timestamp time) {
   std::set<std::string> hosts;
   for (const auto& [host, stretches] : state.withheld) {
-    if (find_outage(stretches, time) != nullptr) hosts.insert(host);
+    if (!host.empty() && find_outage(stretches, time) != nullptr) hosts.insert(host);
   }
   return hosts;
 }
@@ -90,6 +86,7 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
 
 Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& state, const Retention& kept) {
   std::vector<std::string> positions;
+  std::vector<std::string> untimed;
   const auto look_up = [&]() -> Task<> {
     std::vector<std::string> found;
     for (const auto point : {point_at_or_before(time, state, kept, Naming::kByTime),
@@ -99,14 +96,22 @@ Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& s
             fmt::format("{}{}", kPositionLabel, (co_await last_change(source, {*point})).position));
     }
     positions = std::move(found);
+    for (const auto point : {point_at_or_before(time, state, kept), point_at_or_after(time, state, kept)}) {
+      if (point && point != time && point_at_or_before(*point, state, kept, Naming::kByTime) != point)
+        untimed.push_back(
+            fmt::format("{}{}", kPositionLabel, (co_await last_change(source, {*point})).position));
+    }
   };
   try {
     co_await with_timeout(kWaitForPositions, "looking positions up", look_up());
   } catch (const Error& error) {
     spdlog::debug("the nearest points have no positions: {}", error.what());
   }
-  if (positions.empty()) throw std::move(refusal);
-  throw Error(refusal.code(), "{} In the log: {}.", refusal.what(), fmt::join(positions, " and "));
+  std::string text = refusal.what();
+  if (!positions.empty()) text += fmt::format(" In the log: {}.", fmt::join(positions, " and "));
+  if (!untimed.empty())
+    text += fmt::format(" Nearer, but named by no time: {}.", fmt::join(untimed, " and "));
+  throw Error(refusal.code(), "{}", text);
 }
 
 bool is_in_gap_or_withheld(const GroupState& state, Timestamp time) {
@@ -133,14 +138,25 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
                 ? "a rollback has begun, and has not ended on every volume"
                 : "a start after a crash, a rollback, or a new volume's first copy, had not ended"};
   }
-  if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time, is_shipped)};
+  if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time)};
   if (const auto hosts = hosts_withholding(state, time); !hosts.empty()) {
-    return {
-        ErrorCode::kInGap,
-        fmt::format("it may lack writes of {}, which never vouched for it. To restore it with a warning, {}",
-                    fmt::join(hosts, ", "), how_to_give_up(hosts, is_shipped))};
+    return {ErrorCode::kInGap, fmt::format("it may lack writes of {}, which never vouched for it. {}",
+                                           fmt::join(hosts, ", "), kWayOn)};
   }
+  if (state.outage_at(time) != nullptr)
+    return {ErrorCode::kInGap, fmt::format("{}. {}", explain_doubt(state, time), kWayOn)};
   return {ErrorCode::kNotRetained, "retention has thinned it away"};
+}
+
+Error refusal_of_doubt(std::string_view group, Timestamp time, std::string_view cause,
+                       const GroupState& state, const Retention& kept) {
+  return {ErrorCode::kInGap,
+          "{}@{} cannot be restored: {}. {}. {}",
+          group,
+          format_time(time),
+          cause,
+          kWayOn,
+          nearest_points(time, state, kept)};
 }
 
 Error refusal_of(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,

@@ -18,6 +18,9 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
 Error refusal_of(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
                  bool is_shipped);
 
+Error refusal_of_doubt(std::string_view group, Timestamp time, std::string_view cause,
+                       const GroupState& state, const Retention& kept);
+
 // Throws `refusal`, which ends with the nearest points of `time`, and adds their positions.
 Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& state, const Retention& kept);
 

@@ -6,6 +6,7 @@
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/image_target.h"
+#include "history/verified_disk.h"
 
 namespace varve {
 namespace {
@@ -68,7 +69,8 @@ class ManyRestore {
     if (!note || note->point != groups_[place].point) co_return;
     note->is_whole =
         note->is_whole && !note->images.empty() && std::ranges::all_of(note->images, [&](const auto& image) {
-          return identity_of(image_path(folder_of(place), note->volumes.at(image.first))) == image.second;
+          return (image.second + " ")
+              .starts_with(identity_of(image_path(folder_of(place), note->volumes.at(image.first))) + " ");
         });
     if (!note->is_whole && !FolderTarget::is_begun(folder_of(place))) co_return;
     if (std::holds_alternative<Duration>(parse_point(note->point))) {
@@ -92,14 +94,26 @@ class ManyRestore {
       if (bookmark == nullptr || bookmark->time != note->time) co_return false;
     }
     try {
-      const Timestamp time = co_await resolve_point(source, Resolved{note->time});
+      const Point again = note->caveats.is_unproven && is_fixed(point) ? point : Resolved{note->time};
+      const Timestamp time = co_await resolve_point(source, again);
       if ((co_await Moment::open(source, {time}))->position() != note->position) co_return false;
-      note->caveats = caveats_of(source, time, time);
+      note->caveats = caveats_of(source, again, time);
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kNotRetained) throw;  // Expiry leaves the images right.
+      // Expiry leaves the images as they were.
+      if (error.code() != ErrorCode::kNotRetained ||
+          (note->caveats.is_unproven && !options_.accepts_unproven))
+        throw;
     }
     if (std::holds_alternative<Latest>(point) || std::holds_alternative<Duration>(point))
       warn_of_earlier_run(source, *note);
+    for (const auto& [id, finished] : note->images) {
+      const std::filesystem::path image = image_path(folder_of(place), note->volumes.at(id));
+      if (finished == fingerprint(image) || finished == identity_of(image))
+        continue;  // Older notes have no time.
+      spdlog::warn("{}", note->caveats.warnings.emplace_back(fmt::format(
+                             "{} has been written since an earlier run restored it, and is left as it is",
+                             image.string())));
+    }
     groups_[place].was_whole = true;
     groups_[place].restored = std::move(note);
     co_return true;
@@ -110,6 +124,7 @@ class ManyRestore {
     try {
       Source source(archive_, group.group, cluster_);
       source.give_up(options_.given_up);
+      if (options_.accepts_unproven) source.accept_unproven();
       if (!co_await keep_if_whole(place, source))
         co_await use_pinned(source, [&](Source& pinned) { return restore_group(place, pinned); });
     } catch (const Error& error) {
@@ -211,12 +226,16 @@ class ManyRestore {
       co_await target->finish();
       co_await moment.confirm_at_end();
       note.is_whole = true;
-      note.images = target->identities();
+      note.images = target->fingerprints();
       co_await notes_.save(group.name, note);
       co_await naming_.wait(place);
       target->publish();
       naming_.pass(place);
       co_await target->sync_names();
+      co_await offload(Pool::kBlocking, [&] {
+        for (const auto& [id, volume] : note.volumes)
+          mark_verified(target->path_of(volume), group.name + "/" + volume.name, note.position);
+      });
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target->abandon();
       throw;

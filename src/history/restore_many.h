@@ -23,6 +23,7 @@ struct ManyOptions {
   std::filesystem::path scratch;  // For frames that several groups need.
   uint64_t memory = 0;            // For what has been unpacked and not written.
   std::vector<std::string> given_up;
+  bool accepts_unproven = false;
   std::function<void(uint64_t done, uint64_t total)> progress;  // Groups that are not open yet count in full.
 };
 

@@ -16,7 +16,7 @@ struct RestoreNote {
   bool is_whole = false;  // Its images are synced. They get their names next.
   GroupId group;
   Position position;
-  std::map<VolumeId, std::string> images;  // Once it is whole: the identity of each.
+  std::map<VolumeId, std::string> images;  // Once it is whole: the fingerprint of each.
 };
 
 class RestoreNotes {

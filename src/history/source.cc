@@ -6,6 +6,7 @@
 #include "protocol/new_vouches.h"
 #include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/layout.h"
+#include "stored/format/doubts.h"
 #include "stored/format/outages.h"
 #include "stored/timeline/retention.h"
 
@@ -109,7 +110,26 @@ Task<bool> is_still_newest(Bucket bucket, std::string group, uint64_t sequence) 
   co_return is_newest;
 }
 
+// A log takes no record from a splitter whose acknowledged writes it has lost.
+Timestamp all_heard_until(const GroupState& state) {
+  std::map<std::pair<std::string, uint64_t>, Timestamp> by_splitter;
+  for (const auto& [id, volume] : state.volumes) {
+    if (!volume.attached) continue;
+    Timestamp& heard = by_splitter[{volume.host, volume.splitter}];
+    heard = std::max(heard, volume.clean_at);
+  }
+  Timestamp all = state.time;
+  for (const auto& [splitter, heard] : by_splitter) all = std::min(all, heard);
+  return all;
+}
+
 }  // namespace
+
+GroupState Source::view_of(GroupState state) const {
+  if (accepts_unproven_) return unproven_view(std::move(state));
+  if (lacks_note(state.time)) insert_stretch(state.unproven, {witnessed_until()});
+  return exact_view(std::move(state));
+}
 
 void Source::pin() {
   if (cluster_ == nullptr) return;
@@ -257,6 +277,7 @@ Task<bool> Source::ask_leader_for_gaps(Duration patience) {
                                    : cluster_->call_any(NewRefusalsRequest{id_, patience / 2}, patience);
     try {
       note(co_await std::move(asking));
+      has_heard_leader_ = has_heard_leader_ || index == nodes.size();  // Its note in etcd speaks for it.
     } catch (const Error& error) {
       if (index == nodes.size() && error.code() != ErrorCode::kUnavailable) throw;
     }
@@ -278,7 +299,14 @@ Task<> Source::look_for_new_gaps() {
   }
   const auto turn = co_await looking_.acquire();
   if (now() < next_look_) co_return;
-  const bool answered = co_await ask_leader_for_gaps(kLookPatience);
+  bool answered = false;
+  try {
+    answered = co_await ask_leader_for_gaps(kLookPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    next_look_ = now() + kPauseAfterSilence;  // A deleted group finds no more gaps, and its pins still hold.
+    co_return;
+  }
   next_look_ = now() + (answered ? kAnswerLasts : kPauseAfterSilence);
   if (answered) co_return;
   // Meanwhile reads do not wait, but there may be a leader again at any moment.
@@ -310,7 +338,7 @@ Task<LogStatus> Source::status() {
   LogStatus status = co_await ask_status({.to_read = true});
   has_missed_note_ = has_missed_note_ || !status.is_noted;
   if (!status.is_noted) co_await add_new_vouches(*cluster_, status);
-  if (status.is_noted) noted_until_ = std::max(noted_until_, status.state.time);
+  noted_until_ = std::max(noted_until_, status.is_noted ? status.state.time : all_heard_until(status.state));
   note(status);
   co_return status;
 }

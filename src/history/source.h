@@ -23,6 +23,13 @@ class Source {
   // From the store alone, and before the first load: reads as if an operator had given these hosts up.
   void give_up(std::vector<std::string> hosts) { given_up_ = std::move(hosts); }
 
+  // From now on a doubtful moment is given, and marked. Only a fixed point can be resolved then.
+  void accept_unproven() { accepts_unproven_ = true; }
+  bool accepts_unproven() const { return accepts_unproven_; }
+
+  // The view of `state` whose points this source gives: see stored/format/doubts.h.
+  GroupState view_of(GroupState state) const;
+
   // Before the first load: only these volumes will be read, so the first copies of others refuse no moment.
   void judge_only(std::vector<std::string> volumes) { only_ = std::move(volumes); }
 
@@ -70,13 +77,12 @@ class Source {
   // The same, but it waits for an answer that is from after the call: for the end of a command.
   Task<> look_once_more();
 
-  // No leader has answered any look for gaps, so whoever knows of the newest may not have answered either.
+  // Neither a leader nor etcd has answered any look for gaps, so the newest may be unknown.
   bool may_lack_gaps() const { return has_missed_leader_ && !has_heard_leader_; }
 
-  // The moment is not shipped, and etcd could not note it. A recovery may yet lose its writes unnoticed.
-  bool lacks_note(Timestamp moment) const {
-    return has_missed_note_ && moment > std::max(noted_until_, catalogue_->state.time);
-  }
+  // The moment is not shipped, etcd could not note it, and some splitter has not spoken since. So nothing
+  // shows that the log has not gone back.
+  bool lacks_note(Timestamp moment) const { return has_missed_note_ && moment > witnessed_until(); }
 
   // By the leader's last answer, the store's clock has yet to say whether that time is right.
   bool is_unjudged(Timestamp time) const { return unjudged_after_ && time > *unjudged_after_; }
@@ -94,6 +100,7 @@ class Source {
   Task<> require_same_group();
 
  private:
+  Timestamp witnessed_until() const { return std::max(noted_until_, catalogue_->state.time); }
   void check_same_group(GroupId id);
   Task<LogStatus> ask_status(LogStatusRequest request);
   Task<Catalogue> ask_and_hold();
@@ -111,6 +118,7 @@ class Source {
   std::vector<std::string> only_;  // Empty for all.
   bool looks_back_ = false;
   bool outlasts_gaps_ = false;
+  bool accepts_unproven_ = false;
   std::optional<GroupState> live_;
   std::optional<Timestamp> unjudged_after_;
   bool has_heard_leader_ = false;

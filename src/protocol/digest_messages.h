@@ -87,6 +87,7 @@ struct FindPointRequest {
   VolumeId volume;
   std::string point;
   std::vector<std::string> claimed_for;  // It throws kUsage for a `latest` that lacks their saved writes.
+  bool accepts_unproven = false;
 };
 
 constexpr size_t kContentInReply = 2 * kMiB;  // About.

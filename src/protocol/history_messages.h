@@ -40,6 +40,7 @@ struct ReadVolumeRequest {
   uint64_t end = UINT64_MAX;
   bool ranges_only = false;        // Runs have only an offset and a length.
   uint64_t most_bytes = 8 * kMiB;  // About so much content is in a reply.
+  GroupId group_id;                // If set, another group of that name is kNotFound.
 };
 
 // The rest is for administrators and operators.

@@ -52,6 +52,7 @@ struct PinOriginRequest {
   // Set for a point that moves on: the volumes that will share this answer. They must be all that the point
   // has, and `latest` must have all of their saved writes.
   std::vector<std::string> shared_by;
+  bool accepts_unproven = false;
 };
 
 enum class Unpinning : uint8_t {

@@ -111,6 +111,7 @@ Task<std::optional<Error>> Auditor::restore(Target target, bool from_store) {
     if (point.caveats.is_held_back && target.window.from > point.label &&
         may_fall_to_a_bypass(target.window.from) && may_fall_to_a_bypass(point.label + 1ns))
       target.window.from = point.label;
+    date_by_last_word(target, point);
     restored_.push_back({target, from_store, point.label, began, world_.true_time(), point.images,
                          point.caveats.is_unproven, point.caveats.is_held_back});
   } catch (const Error& error) {
@@ -143,7 +144,10 @@ Task<bool> Auditor::wait_until_shipped(Duration patience) {
   const Excuses& excuses = estate_.excuses;
   const bool may_be_a_stop =
       excuses.gap_groups.contains(group_.name) && excuses.stopped_groups.contains(group_.name);
-  shipped_ = std::max(shipped_, may_be_a_stop ? std::min(asked, at(*until).window.from) : asked);
+  // Or the last before a doubt that no running splitter can settle.
+  const bool may_be_a_doubt = !excuses.stopped_nodes.empty() || !given_up_.empty();
+  shipped_ =
+      std::max(shipped_, may_be_a_stop || may_be_a_doubt ? std::min(asked, at(*until).window.from) : asked);
   co_return true;
 }
 
@@ -171,8 +175,10 @@ Task<> Auditor::check_reported_lag() {
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
   if (error && is_the_stores_fault(began, *error)) co_return;
-  const bool is_mistimed = may_refuse(estate_, group_.name, target.window) && error &&
-                           std::string_view(error->what()).starts_with("the nodes' clocks stepped");
+  const std::string_view why = error ? error->what() : "";
+  const bool is_mistimed =
+      (may_refuse(estate_, group_.name, target.window) && why.starts_with("the nodes' clocks stepped")) ||
+      why.starts_with("that time is unconfirmed");
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
               ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
@@ -277,7 +283,8 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
     co_return require(!in_gap && !too_early, "{}@{} was restored inside an outage", group_.name, target.name);
   const ErrorCode code = error->code();
   const bool is_mistimed =
-      std::holds_alternative<Timestamp>(target.point) && is_inside(unplaced_times(final_), label);
+      std::holds_alternative<Timestamp>(target.point) &&
+      (is_inside(unplaced_times(final_), label) || is_inside(unconfirmed_times(final_), label));
   const bool is_newest = std::holds_alternative<Latest>(target.point) ||
                          (label == final_.time && std::ranges::none_of(restored_, [&](const Restored& one) {
                             return one.label > label;
@@ -297,6 +304,18 @@ void Auditor::check_outages() const {
                       times.to.value_or(Timestamp::max())};
     require(lost.to <= lost.from || may_refuse(estate_, group_.name, lost),
             "{} refuses the times {}, though most clocks were right", group_.name, describe({lost}));
+  }
+  // In a `slow` group, only a fault or an operator leaves a saved write in doubt for good.
+  const Excuses& excuses = estate_.excuses;
+  for (const Outage& doubt : final_.unproven) {
+    const Window when{doubt.from, doubt.to.value_or(Timestamp::max())};
+    const bool holds_no_write = std::ranges::all_of(volumes_, [&](const Application* volume) {
+      return volume->truth.first_sent_well_after(when.from) >= when.to;
+    });
+    require(holds_no_write || excuses.gap_groups.contains(group_.name) || !given_up_.empty() ||
+                is_meddled_with() || !excuses.stopped_nodes.empty() || excuses.lapses.contains(group_.name) ||
+                excuses.was_bypassed(group_.name),
+            "{} refuses the unproven moments {}, which no fault accounts for", group_.name, describe({when}));
   }
   estate_.tally.gaps += final_.gaps.size();
   for (const Outage& gap : final_.gaps_and_withheld()) {
@@ -450,13 +469,13 @@ void Auditor::judge() const {
     if (restored.is_held_back &&
         !(restored.from_store && estate_.excuses.was_bucket_old({restored.began, restored.ended})))
       require_no_later_point(restored, what);
-    const bool may_lack = restored.is_unproven && may_lack_writes(at(restored.label).window);
+    const bool is_bypassed = restored.is_unproven && may_fall_to_a_bypass(restored.label);
+    const bool may_lack = is_bypassed || (restored.is_unproven && may_lack_writes(at(restored.label).window));
     // A node that has just woken may label a tick too early. The image must then fit the label and the point.
-    const Window labelled = reach_back_over_bypass(at(restored.label).window, restored.label);
+    const Window labelled = at(restored.label).window;
     const bool may_part =
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
-    Windows common = intersect({reach_back_over_bypass(restored.target.window, restored.label)},
-                               {may_part ? Window{} : labelled});
+    Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});
     const auto* asked = std::get_if<Timestamp>(&restored.target.point);
     if (asked != nullptr && !common.empty()) {
       const Window wider = allow_for_flight(common.front(), std::min(*asked, restored.label));
@@ -470,10 +489,12 @@ void Auditor::judge() const {
     for (const Application* volume : volumes_) {
       const Windows windows = when_it_was_so(*volume, restored.images);
       facts += fmt::format("; {} was so {}", volume->plan.name, describe(windows));
-      if (may_lack && may_lack_writes_of(*volume)) {
+      if (is_bypassed || (may_lack && may_lack_writes_of(*volume))) {
         require(!prefixes_of(*volume, restored).empty(), "{} is unproven, and no prefix of the log: {}", what,
                 facts);
       } else {
+        require(!intersect(windows, {{restored.target.saved_by}}).empty(), "{} lacks a saved write: {}", what,
+                facts);
         common = intersect(common, windows);
         fitting = intersect(fitting, windows);
       }

@@ -44,6 +44,8 @@ class Auditor {
     Point point;
     Window window;  // The moment that it must stand for.
     bool pinned = false;
+    Timestamp saved_by =
+        Timestamp::min();  // It must have every write until then, even if it is dated earlier.
   };
   struct Restored {
     Target target;
@@ -77,7 +79,7 @@ class Auditor {
   void require_no_later_point(const Restored& restored, const std::string& what) const;
 
   bool may_fall_to_a_bypass(Timestamp label) const;
-  Window reach_back_over_bypass(Window moment, Timestamp label) const;
+  void date_by_last_word(Target& target, const RestoredPoint& point) const;
 
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;

@@ -1,5 +1,4 @@
-// What a bypass excuses. Until the log hears of one, it serves its moments as the group was when that began.
-// They must still be one moment of all the volumes, and must end up inside a gap.
+// What a bypass excuses: its gap, and a `latest` that is dated before it.
 #include "simulator/auditor.h"
 
 namespace varve::sim {
@@ -11,13 +10,16 @@ bool Auditor::may_fall_to_a_bypass(Timestamp label) const {
   });
 }
 
-Window Auditor::reach_back_over_bypass(Window moment, Timestamp label) const {
-  const std::vector<Outage> gaps = final_.gaps_and_withheld();
-  if (final_.position != Position{} && find_outage(gaps, label) == nullptr) return moment;
+// The label says when the host was last heard. Only a bypass can have acknowledged a write since.
+void Auditor::date_by_last_word(Target& target, const RestoredPoint& point) const {
+  if (!std::holds_alternative<Latest>(target.point) || point.caveats.is_held_back || !point.has_silent_host)
+    return;
+  target.saved_by = target.window.from;
   for (const Excuses::Bypass& bypass : estate_.excuses.bypasses) {
-    if (bypass.group == group_.name) moment.from = std::min(moment.from, bypass.order.from);
+    if (bypass.group == group_.name && bypass.ended > point.label)
+      target.saved_by = std::min(target.saved_by, bypass.order.from);
   }
-  return moment;
+  target.window.from = std::min(target.window.from, at(point.label).window.from);
 }
 
 }  // namespace varve::sim

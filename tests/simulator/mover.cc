@@ -81,7 +81,11 @@ void Mover::choose_disk() {
   keepsakes_.clear();
   if (world_.chance(0.5)) state_.wipe();
   saved_ = origin_.image;
-  if (is_wrong_) ++saved_[options_.checked_first + world_.below(saved_.size() - options_.checked_first)];
+  unseen_flaw_.reset();
+  if (is_wrong_) {
+    unseen_flaw_ = options_.checked_first + world_.below(saved_.size() - options_.checked_first);
+    ++saved_[*unseen_flaw_];
+  }
   sent_ = saved_;
   const auto kind = world_.chance(0.3) ? SimPrimary::Kind::kDevice : SimPrimary::Kind::kFile;
   disk_.emplace(world_, options_.fills && world_.chance(0.5) ? 0 : saved_.size(), kind);
@@ -177,6 +181,7 @@ Task<> Mover::use(nbd::Export& volume) {
 
 Task<> Mover::read(nbd::Export& volume, Range range) {
   const Bytes content = co_await volume.read(range.offset, range.length);
+  if (unseen_flaw_ >= range.offset && unseen_flaw_ < range.end()) unseen_flaw_.reset();
   for (uint64_t at = range.offset; const uint8_t byte : content.view()) {
     require(byte == saved_[at] || byte == sent_[at], "{} has a wrong byte at offset {}", group_.name, at);
     saved_[at] = sent_[at] = byte;
@@ -189,17 +194,21 @@ Task<std::optional<Mover::Keepsake>> Mover::keep() {
   const CreateBookmarkRequest request{
       .name = fmt::format("b{}", world_.random()), .pinned = true, .token = world_.random()};
   if (!co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, 5s))) co_return std::nullopt;
-  co_return Keepsake{request.name, saved_};
+  co_return Keepsake{request.name, saved_, unseen_flaw_};
 }
 
-// Until its check has ended, a wrong disk's moment may be wrong with a warning. Then it must be right or
-// refused. A check that has lost its map never ends.
+// Until its check has ended, a wrong disk's moment is what its application had seen, or is asked for as
+// unproven. Then it must be what the disk held, or be refused. A check that has lost its map never ends.
 Task<> Mover::judge(Keepsake keepsake, bool is_final) {
   while (true) {
     try {
       const RestoredPoint point = co_await restore_point(estate_, group_.name, keepsake.bookmark, false);
       ++estate_.tally.restores;
-      co_return require(point.images.at("v") == keepsake.image ||
+      Image as_seen = keepsake.image;
+      if (keepsake.unseen_flaw && (!is_final || loses_its_map_))
+        as_seen[*keepsake.unseen_flaw] = origin_.image[*keepsake.unseen_flaw];
+      const Image& image = point.images.at("v");
+      co_return require(image == keepsake.image || image == as_seen ||
                             (is_wrong_ && (!is_final || loses_its_map_) && point.caveats.is_unproven),
                         "{}@{} is not what its disk held", group_.name, keepsake.bookmark);
     } catch (const Error& error) {

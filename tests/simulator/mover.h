@@ -21,6 +21,7 @@ class Mover {
   struct Keepsake {
     std::string bookmark;
     Image image;
+    std::optional<uint64_t> unseen_flaw;
   };
   using Work = std::function<Task<>(nbd::Export&)>;
 
@@ -44,7 +45,8 @@ class Mover {
   SimDisk state_{world_};
   std::optional<SimPrimary> disk_;
   splitter::SplitterOptions options_;
-  bool is_wrong_ = false;  // The disk does not hold its origin.
+  bool is_wrong_ = false;                // The disk does not hold its origin.
+  std::optional<uint64_t> unseen_flaw_;  // Where it is wrong, until the application has read that.
   bool loses_its_map_ = false;
   Image saved_;  // Each byte of the volume is as in one of these two.
   Image sent_;

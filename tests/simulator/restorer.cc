@@ -6,6 +6,7 @@
 #include "history/nearby_store.h"
 #include "history/relayed_store.h"
 #include "history/restore.h"
+#include "stored/format/bypass_rule.h"
 
 namespace varve::sim {
 namespace {
@@ -68,6 +69,29 @@ Task<Images> copy_out(World& world, Source& source, Timestamp label) {
   co_return images;
 }
 
+// An operator who is refused a moment that will not be proved soon asks for it with `--unproven`.
+Task<Timestamp> resolve_or_insist(Source& source, Point point) {
+  const auto catalogue = co_await source.catalogue();
+  std::optional<Timestamp> time;
+  if (const auto* given = std::get_if<Timestamp>(&point)) time = *given;
+  if (const auto* name = std::get_if<std::string>(&point)) {
+    if (const Bookmark* bookmark = catalogue->find_bookmark(*name)) time = bookmark->time;
+  }
+  try {
+    co_return co_await resolve_point(source, point);
+  } catch (const Error& error) {
+    const GroupState& state = source.newest_state();
+    if (error.code() != ErrorCode::kInGap || !time ||
+        point_at_or_before(*time, state, {}, Naming::kByTime) != time ||
+        find_outage(state.unproven_stretches(), *time) == nullptr)
+      throw;
+  }
+  source.accept_unproven();
+  const Timestamp label = co_await resolve_point(source, point);
+  check_point(source.group(), label, source.newest_state(), {}, false);
+  co_return label;
+}
+
 }  // namespace
 
 Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store) {
@@ -79,14 +103,15 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
   Archive archive({is_hurried ? static_cast<ObjectStore&>(nearby) : hedged, estate.key}, kReaderMemory);
   Source source(archive, group, from_store ? nullptr : &estate.admin);
   if (!from_store) source.pin();
-  RestoredPoint restored{co_await resolve_point(source, point)};
+  RestoredPoint restored{co_await resolve_or_insist(source, point)};
   restored.caveats = caveats_of(source, point, restored.label);
-  if (restored.caveats.is_unproven) {
-    const std::vector<Outage> unproven = source.newest_state().unproven_stretches();
-    const Outage* stretch = find_outage(unproven, restored.label);
-    estate.excuses.called_unproven[group].push_back(
-        {stretch == nullptr ? restored.label : stretch->from + 1ns, restored.label});
-  }
+  require(!restored.caveats.is_unproven || source.accepts_unproven(), "{} gives an unproven moment unasked",
+          group);
+  const Timestamp asked = restored.caveats.is_held_back ? source.newest_state().time : restored.label;
+  const std::vector<Outage> unproven = source.newest_state().unproven_stretches();
+  if (const Outage* stretch = find_outage(unproven, asked))
+    estate.excuses.called_unproven[group].push_back({stretch->from + 1ns, asked});
+  restored.has_silent_host = !silences(source.newest_state()).empty();
   restored.resolved = estate.world.true_time();
   if (!from_store) co_await source.hold(restored.label);
   try {

@@ -13,6 +13,7 @@ struct RestoredPoint {
   Timestamp resolved;  // In true time.
   Images images;
   Caveats caveats;
+  bool has_silent_host = false;
 };
 
 Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store);

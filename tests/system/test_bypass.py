@@ -129,7 +129,8 @@ def cut_off(folder):
         wait_until(write, "the write")
         host.client("g/b").pwrite(b"alone", 0)
         lab.bookmark("g", "inside")
-        assert [image.read_bytes() for image in sorted(lab.restore("g@inside").glob("*.img"))] == before
+        assert "--unproven" in lab.try_restore("g@inside", lab.fresh_path("refused"), expect=4).stderr
+        assert [image.read_bytes() for image in sorted(lab.restore("g@latest").glob("*.img"))] == before
         lab.wait("g", "shipped")
 
         run("nft", "delete table ip t")
@@ -138,7 +139,7 @@ def cut_off(folder):
         lab.wait("g", "shipped")
         assert_mirrored(lab, "g", "a", "b")
         for from_store in False, True:
-            lab.try_restore("g@inside", lab.fresh_path("refused"), from_store, expect=4)
+            lab.try_restore("g@inside", lab.fresh_path("refused"), from_store, unproven=True, expect=4)
             assert (lab.restore("g@before", from_store) / "a.img").read_bytes() == before[0]
 
 

@@ -41,4 +41,4 @@ def test_a_served_moment_ends_when_it_is_withheld(lab, folder):
     }
     host.start()
     wait_until(is_refused, "its reads to fail")
-    assert "give-up" in lab.try_restore("g@mark", folder / "images", expect=4).stderr
+    assert "--unproven" in lab.try_restore("g@mark", folder / "images", expect=4).stderr

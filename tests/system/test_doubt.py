@@ -38,12 +38,20 @@ def test_later_moments_wait_for_the_host_or_for_an_operator(lab):
     (group,) = lab.json("give-up", name, "--yes")["groups"]
     assert group["proven_until"] == proven["time"]
     later = f"g@{group['newest_point']}"
-    assert restore(later)["unproven"] and restore(later, "--from-store", lab.kit)["unproven"]
+    for source in ((), ("--from-store", lab.kit)):
+        refusal = lab.varve("restore", later, "--to", lab.fresh_path("refused"), *source, expect=4).stderr
+        assert "--unproven" in refusal and proven["time"] in refusal
+        assert restore(later, "--unproven", *source)["unproven"]
+        assert restore("g@latest", *source)["time"] == proven["time"]
+    for moving in ("g@latest", "g@-1ms"):
+        lab.try_restore(moving, lab.fresh_path("refused"), unproven=True, expect=2)
+    assert f"restore {later} --unproven" in lab.varve("audit").stdout
     token = lab.varve("token", "--role", "operator").stdout.strip()
-    shown = json.loads(get(lab, "/api/v1/groups/g/point?at=latest", token)[1])
+    query = f"?at={group['newest_point']}"
+    assert "unproven" in json.loads(get(lab, f"/api/v1/groups/g/point{query}", token)[1])["error"]
+    shown = json.loads(get(lab, f"/api/v1/groups/g/point{query}&unproven=true", token)[1])
     assert shown["unproven"] and "is unproven" in shown["warnings"][0]
-    assert "Earlier writes may be missing" in shown["warnings"][0]
-    headers = respond(lab, "/api/v1/groups/g/images/v?at=latest", token)[1]
+    headers = respond(lab, f"/api/v1/groups/g/images/v{query}&unproven=true", token)[1]
     assert "-unproven.img" in headers["content-disposition"] and "is unproven" in headers["varve-warnings"]
-    assert "is unproven" in lab.varve("drill", "g", "--", "true").stderr
+    assert lab.json("drill", "g", "--", "true")["time"] == proven["time"]
     assert "give-up-host" in lab.varve("audit").stdout

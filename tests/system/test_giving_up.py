@@ -23,7 +23,7 @@ def test_the_other_hosts_writes_wait_for_that(make_lab, ending):
     if ending == "retire":
         assert f"varve give-up {name}" in lab.varve("volume", "retire", "g/app", "--yes").stderr
     else:
-        alone = ("--to", lab.fresh_path("alone"), "--from-store", lab.kit, "--give-up", name)
+        alone = ("--to", lab.fresh_path("alone"), "--from-store", lab.kit, "--unproven")
         wait_until(
             lambda: not lab.varve("restore", moment, *alone, expect=None).returncode, "shipping", 180, 1
         )
@@ -31,9 +31,10 @@ def test_the_other_hosts_writes_wait_for_that(make_lab, ending):
         lab = make_lab(kit=lab.kit)
         lab.varve("adopt", "--yes")
 
-    assert f"varve give-up {name}" in lab.try_restore(moment, lab.fresh_path("refused"), expect=4).stderr
+    assert name in lab.try_restore(moment, lab.fresh_path("refused"), expect=4).stderr
     lab.varve("give-up", name, "--yes")
-    assert lab.json("restore", moment, "--to", lab.dir / "out")["unproven"]
+    assert "--unproven" in lab.try_restore(moment, lab.fresh_path("refused"), expect=4).stderr
+    assert lab.json("restore", moment, "--to", lab.dir / "out", "--unproven")["unproven"]
     assert (lab.dir / "out/db.img").read_bytes().startswith(b"wanted")
 
 
@@ -56,5 +57,6 @@ def test_a_dead_host_shows_and_can_be_given_up_while_the_logs_time_stands_still(
 
     wait_until(lambda: lab.group("g")["gaps"], "the silence to be listed", 120, 0.5)
     assert "last proven moment" in wait_until(warnings_from_the_store, "shipping", 180, 1)[0]
-    lab.varve("give-up", lab.json("volume", "list", "g")[0]["host"], "--yes")
-    assert (lab.restore("g@latest") / "db.img").read_bytes().startswith(b"saved")
+    (group,) = lab.json("give-up", lab.json("volume", "list", "g")[0]["host"], "--yes")["groups"]
+    lab.try_restore(f"g@{group['newest_point']}", lab.dir / "out", unproven=True, expect=0)
+    assert (lab.dir / "out/db.img").read_bytes().startswith(b"saved")

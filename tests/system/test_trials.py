@@ -66,10 +66,11 @@ def test_bisect_and_drill_give_the_warnings_of_their_moments(lab):
         lambda: "last proven" in lab.varve("drill", "g", "--", "true", expect=None).stderr, "shipping", 180, 1
     )
     assert "last proven" in lab.json("drill", "g", "--", "true")["warnings"][0]
-    lab.varve("give-up", lab.json("volume", "list", "g")[0]["host"], "--yes")
-    found = lab.json(
-        "bisect", "g", "--good", "start", "--bad", "latest", "--", sys.executable, "-c", JUDGE, 0, 0, 1, 1
-    )
+    (group,) = lab.json("give-up", lab.json("volume", "list", "g")[0]["host"], "--yes")["groups"]
+    search = ("bisect", "g", "--good", "start", "--bad", group["newest_point"])
+    judge = ("--", sys.executable, "-c", JUDGE, 0, 0, 1, 1)
+    lab.varve(*search, *judge, expect=4)
+    found = lab.json(*search, "--unproven", *judge)
     assert found["unproven"] and "is unproven" in found["warnings"][0]
 
 

@@ -8,6 +8,7 @@
 #include "history/standby/catalogue_watch.h"
 #include "history/standby/rereading.h"
 #include "history/standby/stored_points.h"
+#include "stored/format/doubts.h"
 
 namespace varve::standby {
 namespace {
@@ -140,10 +141,10 @@ class Service::Follower {
   Task<Timestamp> choose_time(Source& source) const {
     if (options_.at) co_return co_await resolve_point(source, *options_.at);
     const auto catalogue = co_await source.catalogue();
-    const GroupState& state = catalogue->state;
+    const GroupState state = source.view_of(catalogue->state);
     const bool is_delayed = options_.delay > 0s;
-    const Timestamp limit =
-        is_delayed ? std::min(state.time, runtime().wall_time() - options_.delay) : state.time;
+    const Timestamp limit = is_delayed ? std::min(state.time, runtime().wall_time() - options_.delay)
+                                       : date_of_latest(state.time, catalogue->state);
     auto time = point_at_or_before(limit, state, {catalogue->timeline.all_since});
     if (!time)
       time = point_at_or_before(limit, state, co_await load_retention(service_.bucket_, catalogue->timeline));

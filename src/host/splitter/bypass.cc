@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/defer.h"
 #include "host/splitter/volume.h"
 #include "stored/format/bypass_rule.h"
 
@@ -52,6 +53,8 @@ BypassOutcome judge(const Group& group) {
 
 Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::string user) {
   co_await host.bypasses.open();
+  ++host.bypasses.orders;
+  const Defer ended([&] { --host.bypasses.orders; });
   std::map<std::string, Group> groups;
   for (Volume& volume : volumes) {
     if (!volume.has_ended()) groups[volume.name().group].push_back(&volume.protection());

@@ -38,6 +38,7 @@ class BypassFile {
                 std::function<bool(const std::string&)> begin);
 
   std::shared_ptr<BootMarks> rights;  // One for each volume that may bypass.
+  size_t orders = 0;                  // That are under way. Meanwhile no check promises anything.
 
  private:
   Task<> save(const StoredBypasses& content);

@@ -27,9 +27,11 @@ struct Host {
   std::set<std::string> inherited;  // As in SplitterOptions.
   Semaphore rolling_back{8};        // Volumes, each of which holds one reply.
   Semaphore reading_origins{8};     // Passes.
-  bool fills = false;               // These three are as in SplitterOptions.
+  bool fills = false;               // These five are as in SplitterOptions.
   uint64_t checked_first = 0;
   std::map<std::string, OlderFill> older_fills;
+  bool accepts_unproven = false;
+  std::map<std::string, Position> verified;
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

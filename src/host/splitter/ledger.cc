@@ -126,4 +126,8 @@ Task<> Ledger::keep_saving() {
   }
 }
 
+void Ledger::note_lost_sum() {
+  if (note_.recheck && std::exchange(note_.recheck->has_every_sum, false)) begin_save();
+}
+
 }  // namespace varve::splitter

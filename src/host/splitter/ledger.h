@@ -37,6 +37,7 @@ class Ledger {
   Tally& tally() { return tally_; }
   Intents& intents() { return intents_; }
   Overwritten& overwritten() { return overwritten_; }
+  void note_lost_sum();  // The recheck's moments will stay unproven.
 
   // Any later load() gives at least this `acknowledged`, unless the state directory goes back in time.
   WriteId noted() const;

@@ -60,6 +60,7 @@ Task<ChangedRanges> list_changes(Replica& replica, const VolumeView& view, Posit
 Task<PinnedOrigin> pin(Replica& replica, const VolumeView& view, PinOriginRequest request,
                        Duration patience) {
   request.user = replica.name.text();
+  request.accepts_unproven = replica.host.accepts_unproven;
   // So that each new try does not leave another pin.
   request.asked =
       replica.pins_asked.try_emplace({view.group.id, view.state.last_write, request.point}, view.time)
@@ -190,6 +191,9 @@ Task<std::optional<std::string>> check_from(Replica& replica, ContentCheck& cont
                            .may_be_in_gap = true};
   const PinnedOrigin pinned = co_await pin(replica, view, std::move(request), patience);
   co_await disk.begin(OriginStage::kChecking, pinned.origin, std::vector(1, Range{0, point.size}));
+  const auto verified = replica.host.verified.find(replica.name.text());
+  replica.ledger.note().origin.is_verified =
+      verified != replica.host.verified.end() && verified->second == point.position;
   co_return std::nullopt;
 }
 

@@ -66,7 +66,7 @@ Task<> check(Replica& replica, Protection& protection, std::vector<Sum> sums) {
   spdlog::warn("{}: what its primary held near offset {} {} its history", replica.name.text(),
                wrong.value_or(unknown.value_or(Range{})).offset,
                wrong ? "differed from" : "can no longer be compared with");
-  if (!wrong) co_return;  // Those moments stay unproven.
+  if (!wrong) co_return replica.ledger.note_lost_sum();
   // History has those bytes right by now, if the volume still has them. But only a copy closes a gap.
   const std::vector<Range> any{{0, 1}};
   co_await protection.correct(any);

@@ -66,6 +66,10 @@ class Protection {
   Task<> until_log_answers();
   void go_alone();
 
+  // Call it before a client reads the primary. While it `minds_reads`, none may read past it.
+  void note_read(Range range);
+  bool minds_reads() const;
+
   VolumeId volume() const { return opener_.volume(); }
   Session session() const { return opener_.session(); }
 
@@ -116,6 +120,7 @@ class Protection {
   Task<> name_the_way_back();
   Task<> keep_looking();
   void report_check();
+  void note_copy_of_unchecked();
   Task<> send_check(Acknowledged acknowledged);
   Task<> save_and_serve();
   void lapse(std::optional<Timestamp> heard_before_bypass = {});
@@ -129,6 +134,7 @@ class Protection {
   bool starts_in_bypass() const;
   Task<> interrupt_start_for_bypass(Instant began);
   bool can_ask_to_bypass(const WriteReply& progress) const;
+  Timestamp no_bypass_until() const;
   uint64_t mark_of_right() const;
   void recall_right_to_bypass();
   void allow_bypass();
@@ -152,6 +158,8 @@ class Protection {
   Instant stays_until_;
   Instant withdrawn_at_;  // No vouch that takes going alone back can be saved after this.
   bool is_replaced_ = false;
+  bool has_changed_disks_ = false;      // The log last heard of another primary, when this one attached.
+  bool has_used_unchecked_ = false;     // See `used_only_checked` in Vouch.
   bool may_have_noted_bypass_ = false;  // A note that a crash could leave allows one.
   bool has_found_difference_ = false;   // As `differs` in Lapse, until the way back has been named.
   bool awaits_word_ = false;            // It passes through, and has not yet heard whether its group is back.

@@ -1,5 +1,6 @@
 // Protection's part in a bypass. bypass.cc decides for the whole group.
 #include "host/splitter/protection.h"
+#include "stored/format/bypass_rule.h"
 
 namespace varve::splitter {
 
@@ -55,8 +56,13 @@ Task<> Protection::interrupt_start_for_bypass(Instant began) {
 
 bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
   if (note_.may_bypass && unreported_bypass()) return true;  // Its siblings may not have attached yet.
-  return progress.on_overload == OverloadPolicy::kSlow && progress.bypass_needs > 0 &&
-         progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
+  return progress.on_overload == OverloadPolicy::kSlow && now() >= stays_until_ &&
+         progress.bypass_needs > 0 && progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
+}
+
+Timestamp Protection::no_bypass_until() const {
+  if (replica_.host.bypasses.orders > 0 || unreported_bypass()) return {};
+  return std::max(replica_.clean_now().in_log, log_->progress().time) + kWaitBeforeBypass;
 }
 
 uint64_t Protection::mark_of_right() const {

@@ -33,6 +33,7 @@ bool Protection::admit_differences(VolumeView& view) {
       note_.went_alone && view.state.may_bypass && view.state.phase == VolumePhase::kProtected;
   // A log that does not know of the right takes no date.
   if (has_left_this_history(note_) && !view.state.may_bypass) note_.found_loss = true;
+  has_changed_disks_ = view.state.whole_disk != 0 && view.state.whole_disk != replica_.origin.disk_id();
   if (differs) lapse(shows_bypass ? std::optional(view.state.clean_at) : std::nullopt);
   if (view.state.size != size) {
     log_->append(make_resize(size));
@@ -69,13 +70,15 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
                             !note_.comparison.has_cause;
   details.forestalls_comparison = (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared &&
                                   !details.fails_check && !details.abandons_check;
+  // Another disk erases no evidence on the last one.
+  if (has_changed_disks_ && !is_serving()) details.forestalls_comparison = false;
   if (heard_before_bypass)
     details.bypassed_at =
         note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;
   if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
   if (note_.started_alone) {
     // If an earlier process started alone, only the host's wall clock tells when. In a bypass the moments
-    // before that have been served, so they stay, with a warning.
+    // before that have been served, so they stay, and are suspect.
     const bool goes_by_note = !alone_since_ && heard_before_bypass;
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_)
                             : goes_by_note
@@ -146,6 +149,7 @@ Task<> Protection::name_the_way_back() {
 }
 
 Task<> Protection::copy() {
+  note_copy_of_unchecked();
   try {
     co_await Copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle).run();
   } catch (const Error& error) {

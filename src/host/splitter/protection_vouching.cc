@@ -106,8 +106,12 @@ Task<> Protection::vouch() {
   co_await log_->keep_epoch();
   const Instant sent = now();
   was_away_ = was_away_ || has_stood_still();
-  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value(),
-                      was_away_, asks_to_bypass ? std::optional(progress.time) : std::nullopt};
+  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt,
+                      note_.recheck.has_value(),
+                      was_away_,
+                      asks_to_bypass ? std::optional(progress.time) : std::nullopt,
+                      replica_.has_compared_all,
+                      !has_used_unchecked_};
   co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
   was_away_ = !promise.was_away && has_stood_still();
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
@@ -120,8 +124,8 @@ Task<> Protection::vouch() {
 
 Task<> Protection::promise_to_stay() {
   stays_until_ = now() + kPromiseLasts;
-  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until || note_.max_stall;
-       co_await sleep_for(kGlance)) {
+  for (const Instant deadline = now() + kPromiseLasts / 2;
+       promised_.until || note_.max_stall || promised_.may_bypass_after; co_await sleep_for(kGlance)) {
     if (now() >= deadline) throw Error(ErrorCode::kFailed, "its splitter cannot reach the log");
   }
 }
@@ -160,6 +164,26 @@ void Protection::report_check() {
   reporting_.spawn(deliver(report(*this, replica_.path.take_report()), Promise<>()));
 }
 
+bool Protection::minds_reads() const {
+  return replica_.origin.is_checking() && !note_.origin.is_verified && !has_used_unchecked_;
+}
+
+// The log hears of it before any write that may follow from it: at once, or by the next attachment's vouch.
+void Protection::note_read(Range range) {
+  if (!minds_reads() || replica_.origin.map()->ranges.parts_in(range).empty()) return;
+  has_used_unchecked_ = true;
+  if (!log_) return;
+  const Checked checked{
+      .noted = replica_.ledger.noted(), .acknowledged = Acknowledged{}, .no_bypass_until = Timestamp{}};
+  log_->append(make_record(RecordKind::kChecked, encode(checked)));
+}
+
+// What is copied from the disk enters history as it is.
+void Protection::note_copy_of_unchecked() {
+  const DirtyMap& dirty = replica_.ledger.dirty();
+  for (auto run = dirty.next(0); run && minds_reads(); run = dirty.next(run->end())) note_read(*run);
+}
+
 // The record is appended at once, and the task ends when it is saved.
 Task<> Protection::send_check(Acknowledged acknowledged) {
   reported_ = replica_.ledger.noted();
@@ -167,7 +191,9 @@ Task<> Protection::send_check(Acknowledged acknowledged) {
   const Checked checked{.noted = reported_,
                         .withdrawn_until = replica_.withdrawn_until,
                         .acknowledged = acknowledged,
-                        .whole_disk = replica_.origin.whole_disk()};
+                        .whole_disk = replica_.origin.whole_disk(),
+                        .no_bypass_until = no_bypass_until(),
+                        .used_only_checked = !has_used_unchecked_};
   Record record = make_record(RecordKind::kChecked, encode(checked));
   if (replica_.shared)
     record.offset =

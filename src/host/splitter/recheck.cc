@@ -167,7 +167,7 @@ Task<> Rechecker::compare_next_span() {
   if (note_.recheck) note_.recheck->reached = reached;
   if (is_complete) {
     comparison = {.is_asked_for = comparison.is_due_again, .has_cause = comparison.is_due_again};
-    note_.recheck.reset();
+    replica_.end_recheck();
     spdlog::info("{} has been compared with its history", replica_.name.text());
   }
   co_await replica_.ledger.save();

@@ -54,6 +54,11 @@ void Replica::note_trouble(Trouble kind, std::string text) {
   }
 }
 
+void Replica::end_recheck() {
+  if (const auto ended = std::exchange(ledger.note().recheck, std::nullopt))
+    has_compared_all = ended->has_every_sum;
+}
+
 void Replica::hear_time(Timestamp time) {
   // Any record moves a log on, and one that stands still by a nanosecond each.
   heard_ = {time, now(), heard_ && time - heard_->time < (now() - heard_->at) / 100};

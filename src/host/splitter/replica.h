@@ -33,6 +33,7 @@ class Replica {
   // Nothing shows that the primary differs from history, and nothing proves that it does not. It lasts from
   // the next save of the note.
   void ask_for_comparison(std::string_view why);
+  void end_recheck();  // All of the primary has been compared.
 
   // After a crash, sees whether the primary is as the log says. Returns the ranges in which it may lawfully
   // differ, the newest first. `view` is of our own attachment.
@@ -96,8 +97,9 @@ class Replica {
   // When each point was first asked for, by the group and the volume's last record then.
   std::map<std::tuple<GroupId, WriteId, std::string>, Timestamp> pins_asked;
 
-  uint32_t other_writer = 0;  // A process that has the primary open for writing.
-  Timestamp withdrawn_until;  // For the next Checked.
+  bool has_compared_all = false;  // As in Vouch, of the last recheck.
+  uint32_t other_writer = 0;      // A process that has the primary open for writing.
+  Timestamp withdrawn_until;      // For the next Checked.
 
   // Another program could write the primary then, and the log has yet to save that.
   struct Shared {

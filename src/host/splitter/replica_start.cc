@@ -13,8 +13,11 @@ Task<> keep_for_recheck(Replica& replica, Position at, std::span<const Range> ra
     for (const Range& part : left_out.gaps_in(range)) wanted.push_back({at, part});
     left_out.add(range);
   }
-  // Without them the moments stay unproven.
-  co_await deliver(replica.ledger.overwritten().add(replica.primary, std::move(wanted)), Promise<>());
+  try {
+    co_await replica.ledger.overwritten().add(replica.primary, std::move(wanted));
+  } catch (const Error&) {
+    replica.ledger.note_lost_sum();
+  }
 }
 
 }  // namespace

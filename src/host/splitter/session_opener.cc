@@ -29,7 +29,9 @@ bool lacks_a_reported_write(const Note& note, const VolumeView& view) {
 Task<> begin_recheck(Replica& replica, const char* reason) {
   replica.ask_for_comparison(reason);
   std::optional<Recheck>& recheck = replica.ledger.note().recheck;
-  recheck = Recheck{.found_difference = recheck && recheck->found_difference};
+  recheck = Recheck{.found_difference = recheck && recheck->found_difference,
+                    .has_every_sum = !recheck || recheck->has_every_sum};
+  replica.has_compared_all = false;
   return replica.ledger.save();
 }
 

@@ -26,10 +26,12 @@ struct SplitterOptions {
   std::shared_ptr<BootMarks> boot_marks = marks_in_memory();
   // Volumes that an older splitter served until this process ended it. They have every acknowledged write.
   std::set<std::string> inherited;
-  Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
-  Claims claims;               // The points that its disks hold.
-  bool fills = false;          // They are to be filled from those instead.
-  uint64_t checked_first = 64 * kMiB;            // So much of a claim is checked before its disk is served.
+  Timestamp supersedes_until;     // Its disks may take the place of others that were last written by then.
+  Claims claims;                  // The points that its disks hold.
+  bool fills = false;             // They are to be filled from those instead.
+  bool accepts_unproven = false;  // The claims may name doubtful moments: see ReadingOptions.
+  std::map<std::string, Position> verified;  // By GROUP/VOLUME: what a restore or a standby left on its disk.
+  uint64_t checked_first = 64 * kMiB;        // So much of a claim is checked before its disk is served.
   std::map<std::string, OlderFill> older_fills;  // By GROUP/VOLUME.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};

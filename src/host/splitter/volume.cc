@@ -78,6 +78,7 @@ void Volume::on_connect() {
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {
   require_service();
+  protection_.note_read({offset, length});
   return replica_.primary.read(offset, length);
 }
 
@@ -92,7 +93,7 @@ bool Volume::begin_write(uint64_t offset, const Bytes& content, const nbd::Ticke
 
 std::shared_ptr<const nbd::Source> Volume::source() {
   require_service();
-  return replica_.primary.source();
+  return protection_.minds_reads() ? nullptr : replica_.primary.source();
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
@@ -108,6 +109,7 @@ Task<> Volume::flush() {
 
 Task<std::vector<nbd::Extent>> Volume::extents(uint64_t offset, uint64_t length) {
   require_service();
+  protection_.note_read({offset, length});
   return replica_.primary.extents({offset, length}, kMaxExtents);
 }
 
@@ -148,7 +150,7 @@ Task<> Volume::verify_whole(const Order& order, OrderStatus& status) {
   if (status.bytes > 0 && !repair) co_return;
   if (!unread.empty()) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
   co_await report_equal(replica_, protection_, began, true);
-  if (repair) replica_.ledger.note().recheck.reset();
+  if (repair) replica_.end_recheck();
 }
 
 Task<> Volume::resize(uint64_t size) {

@@ -239,7 +239,7 @@ size_t WritePath::size_of_next_batch() const {
   return count;
 }
 
-// A write must not fail for want of its sums. The recheck's moments stay unproven with or without them.
+// A write must not fail for want of its sums.
 Task<> WritePath::sum_uncompared(size_t count) {
   std::vector<Overwritten::Sum> wanted;
   for (const Change& change : queue_.all().subspan(flying_, count))
@@ -249,6 +249,7 @@ Task<> WritePath::sum_uncompared(size_t count) {
     co_await ledger_.overwritten().add(primary_, std::move(wanted));
   } catch (const Error& error) {
     spdlog::warn("a write replaces bytes that could not be compared with history: {}", error.what());
+    ledger_.note_lost_sum();
   }
 }
 

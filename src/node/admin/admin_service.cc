@@ -123,9 +123,11 @@ Task<Done> AdminService::create_group(GroupInfo group, Warrant warrant) {
   co_await require_nodes_for(group.policy.copies);
   KvTransaction also = co_await free_name(parts_.kv, parts_.bucket, group.name);
   expect_warrant(also, warrant);
+  GroupState start;
+  if (co_await parts_.kv.get(catalogue_key(group.name))) start.time = Timestamp(1ns);  // The name has a past.
   std::exception_ptr failure;
   try {
-    co_await parts_.logs.continue_group(group, {}, 0, also);
+    co_await parts_.logs.continue_group(group, start, 0, also);
     co_return Done{};
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kExists) throw;

@@ -38,7 +38,7 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "It closes once the splitters reach the nodes and have copied what changed: see `varve volume list`. "
      "For a host that is gone for good, use `varve give-up`."},
     {kGivenUp, "host-given-up", kProblem, kUnprotects, "no-splitter",
-     "The cluster no longer waits for {}, so new moments restore with a warning",
+     "The cluster no longer waits for {}, and new moments restore only with --unproven",
      "Start `varve protect` there, or use `varve volume move` or `varve volume retire`."},
     {kSplitterRevoked, "splitter-revoked", kProblem, kUnprotects, "no-splitter",
      "The credentials of {} are revoked, so no splitter there can save a write",

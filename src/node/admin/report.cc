@@ -4,6 +4,7 @@
 
 #include "node/log/intake.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/doubts.h"
 
 namespace varve {
 namespace {
@@ -96,7 +97,7 @@ std::vector<RestorableRange> GroupReport::spoiled() const {
 }
 
 std::vector<RestorableRange> GroupReport::restorable() const {
-  const GroupState& known = state();
+  const GroupState known = exact_view(state());
   if (!known.first_point || !stored) return {};
   std::vector<Outage> outages = known.gaps_and_withheld();
   // A step after a crash usually refuses only some nanoseconds, which are not worth a break in the list.

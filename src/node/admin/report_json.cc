@@ -4,6 +4,7 @@
 
 #include "base/util/units.h"
 #include "clients/net/role.h"
+#include "stored/format/doubts.h"
 
 namespace varve {
 namespace {
@@ -197,7 +198,7 @@ json describe(const GroupReport& group, const ClusterReport& cluster) {
                  {"trouble", group.ship.trouble},
                  {"gaps", describe_ranges(group.gaps())},
                  {"suspect", describe_ranges(group.state().suspect)},
-                 {"unproven", describe_ranges(group.state().unproven_stretches())},
+                 {"unproven", describe_ranges(doubtful_stretches(group.state()))},
                  {"spoiled", describe_ranges(group.spoiled())},
                  {"unchecked_damage", group.stored && group.stored->has_unchecked_damage},
                  {"restorable", describe_ranges(group.restorable())},

@@ -110,7 +110,7 @@ AdoptReport describe(const std::vector<Catalogue>& catalogues, std::map<std::str
     if (catalogue.deleted) continue;
     GroupState state = catalogue.state;
     state.judge_only({});
-    const std::optional<Timestamp> newest = newest_point(state);
+    const std::optional<Timestamp> newest = newest_exact_point(state);
     AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest);
     for (const auto& [id, volume] : state.volumes) {
       group.hosts[volume.name] = volume.host;

@@ -115,7 +115,8 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   AdoptReport report{.found = AdoptReport::Found::kMirror};
   for (const Catalogue& catalogue : catalogues) {
     if (catalogue.deleted) continue;
-    AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
+    AdoptedGroup& group =
+        report.groups.emplace_back(catalogue.group.name, newest_exact_point(catalogue.state));
     for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
   }
   ClusterClient cluster(parts.rpc, parts.directory.addresses());

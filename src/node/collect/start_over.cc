@@ -223,7 +223,8 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const
   AdoptReport report{.found = keeps ? AdoptReport::Found::kUnlabelled : AdoptReport::Found::kEmpty};
   for (const Catalogue& catalogue : catalogues) {
     if (catalogue.deleted) continue;
-    AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
+    AdoptedGroup& group =
+        report.groups.emplace_back(catalogue.group.name, newest_exact_point(catalogue.state));
     for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
   }
   ClusterClient cluster(parts.rpc, parts.directory.addresses());

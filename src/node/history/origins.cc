@@ -237,6 +237,7 @@ Task<PinnedOrigin> HistoryService::pin_origin(Identity caller, PinOriginRequest 
   if (!is_given && !has_a_say) throw Error(not_its_own);
 
   const Point point = parse_point(request.point);
+  if (request.accepts_unproven || (request.may_be_in_gap && is_fixed(point))) source.accept_unproven();
   Origin origin{.group = request.group, .group_id = log.group.id};
   Mark mark;
   try {

@@ -108,6 +108,7 @@ Task<std::optional<VolumeAtPoint>> HistoryService::find_point(Identity caller, F
     }
   } else {
     source.judge_only({log.state.volumes.at(request.volume).name});
+    if (request.accepts_unproven) source.accept_unproven();
     found.changed_at = found.time = co_await resolve_point(source, point);
     const auto room = co_await room_.openings.acquire();
     found.position = (co_await Moment::open(source, {found.time}))->position();
@@ -179,6 +180,8 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
 
 Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest request) {
   const LogStatus log = co_await admit(caller, request.group, request.volume, request.at);
+  if (request.group_id != GroupId{} && request.group_id != log.group.id)
+    throw Error(ErrorCode::kNotFound, "group {} has been deleted", request.group);
   const auto turn = co_await volume_reads_.acquire();
   const auto reader = reader_for(log, request);
   const uint64_t share = passes_.size() < kMostPasses ? kGatheredByAll / passes_.size() : 0;

@@ -155,7 +155,9 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   }
   hold_for_old_stops(state, end.served_until);
 
-  const bool unusual = end.from_disks || loss.has_value();
+  // A log that begins with a time follows a deleted group of its name, whose positions users still have.
+  const bool follows_namesake = state.position == Position{} && end_time != Timestamp{};
+  const bool unusual = end.from_disks || loss.has_value() || follows_namesake;
   const Position last = std::max(state.position, placement.open.first);
   state.position = unusual ? position_after_loss(std::max(last, end.noted), time) : last + 1;
   state.time = time;

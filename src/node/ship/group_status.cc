@@ -1,13 +1,18 @@
 // What callers ask of a GroupShipper: the lag, and to wait until it is over.
 #include "base/util/units.h"
 #include "node/ship/group_shipper.h"
+#include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/doubts.h"
 
 namespace varve {
 namespace {
 
 // How long a caller waits for a new leader to find out what the store has.
 constexpr Duration kFencePatience = 6s;
+
+// A splitter that runs is heard within this time, even across a failover.
+constexpr Duration kLongestSilence = 5s;
 
 // The newest moment by which a log at `state` has given back all that was saved.
 std::optional<Timestamp> covered_until(const GroupState& state) {
@@ -25,6 +30,21 @@ bool covers(const GroupState& state, std::optional<Timestamp> last_change, Times
     if (volume.may_start_alone && !volume.attached) volume.vouched_until.reset();
   }
   return covered_until(but_for_stops) >= wanted;
+}
+
+// A splitter that runs is about to vouch for `wanted`, or is comparing its primary to prove it.
+bool is_being_proved(const GroupState& state, Timestamp wanted) {
+  return std::ranges::any_of(state.volumes, [&](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    return awaits_proof(volume, wanted) && !volume.unchecked_since &&
+           state.time < volume.clean_at + kLongestSilence;
+  });
+}
+
+// Whether the store has heard that the moments up to `wanted` are exact, as far as the log knows them to be.
+bool has_verdict(const GroupState& stored, const GroupState& log, Timestamp wanted) {
+  return point_at_or_before(wanted, exact_view(stored), {}) >=
+         point_at_or_before(std::min(wanted, stored.settled_until()), exact_view(log), {});
 }
 
 }  // namespace
@@ -49,8 +69,8 @@ std::optional<Duration> GroupShipper::lag() const {
   if (!published) return std::nullopt;
   std::optional<Timestamp> oldest = queue_.oldest_change();
   // A write in the store does not count while a gap, a first copy or a silent splitter hides it.
-  if (published->last_change && covered_until(published->state) < published->last_change)
-    oldest = newest_point(published->state).value_or(published->first_change.value_or(Timestamp{}));
+  if (published->last_change && covered_until(exact_view(published->state)) < published->last_change)
+    oldest = newest_exact_point(published->state).value_or(published->first_change.value_or(Timestamp{}));
   // Writes that the log has lost are in no window. The store lacks them until it has the end of their gap.
   const GroupState& state = log_->committed();
   for (const Outage& gap : state.gaps) {
@@ -79,7 +99,7 @@ Task<ShipStatus> GroupShipper::status() {
   const auto& published = catalogue_.published();
   const std::optional<Duration> behind = lag();
   co_return ShipStatus{.lag = behind ? std::optional(std::max(*behind, Duration{})) : std::nullopt,
-                       .shipped_until = published ? newest_point(published->state) : std::nullopt,
+                       .shipped_until = published ? newest_exact_point(published->state) : std::nullopt,
                        .backlog_bytes = backlog_bytes(),
                        .write_rate = written_.rate(),
                        .drain_rate = drained_.rate(),
@@ -112,10 +132,12 @@ Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Durat
     require_leadership();
     const auto& published = catalogue_.published();
     const auto last_change = published ? published->last_change : std::nullopt;
-    if (published && covers(published->state, last_change, wanted) &&
+    const bool is_judged = !is_being_proved(log_->committed(), wanted);
+    if (published && is_judged && covers(published->state, last_change, wanted) &&
+        has_verdict(published->state, log_->committed(), wanted) &&
         catalogue_.published_bookmarks() >= bookmarks)
-      co_return covered_until(published->state).value();
-    const bool in_log = covers(log_->committed(), last_change, wanted);
+      co_return covered_until(view_without_bypasses(published->state)).value_or(Timestamp{});
+    const bool in_log = is_judged && covers(log_->committed(), last_change, wanted);
     if (now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "{} is not shipped yet: {}", log_->group().name,
                   !trouble().empty() ? trouble()

@@ -21,11 +21,19 @@ using nlohmann::json;
 
 constexpr size_t kArchiveMemory = 256 * kMiB;
 constexpr Duration kReadPatience = 2min;
+constexpr Duration kLeaderPatience = 3s;
 
 Point point_of(const WebRequest& request) {
   if (!request.query.contains("at")) throw Error(ErrorCode::kUsage, "name the point with ?at=");
   const std::string at = request.parameter("at");
   return has_form_of_time(at) ? parse_time(at, request.parameter("zone")) : parse_point(at);
+}
+
+bool accepts_unproven(const WebRequest& request) {
+  const std::string word = request.query.contains("unproven") ? request.parameter("unproven") : "false";
+  if (word != "true" && word != "false")
+    throw Error(ErrorCode::kUsage, "unproven is true or false, not {:?}", word);
+  return word == "true";
 }
 
 // Only `bytes=FIRST-` and `bytes=FIRST-LAST`. Any other header is ignored, as HTTP allows.
@@ -62,14 +70,31 @@ struct HistoryApi::Reading {
   Caveats caveats;
   ReadVolumeRequest rest;      // Of an image.
   std::deque<VolumeRun> runs;  // Read and not yet sent.
+  bool is_leaderless = false;
   Identity who;
   std::string download;  // As the audit log names it.
 
-  Task<> open(Point point) {
+  Task<> open(const WebRequest& request) {
+    const Point point = point_of(request);
+    if (accepts_unproven(request)) source->accept_unproven();
     const Timestamp time = co_await resolve_point(*source, point);
     caveats = caveats_of(*source, point, time);
     co_await source->hold(time);
     moment = co_await Moment::open(*source, {time});
+  }
+
+  // A node's reader gathers a volume in the order of its packs, but needs a leader. A shipped moment does
+  // not.
+  Task<VolumeRuns> read_next(ClusterClient& cluster) {
+    is_leaderless = is_leaderless || !co_await source->ask_leader_for_gaps(kLeaderPatience);
+    if (!is_leaderless) co_return co_await read_runs(cluster, rest, kReadPatience);
+    const uint64_t length = std::min(rest.end - rest.offset, rest.most_bytes);
+    VolumeRuns reply;
+    reply.next = rest.offset + length;
+    VolumeRun& run = reply.runs.emplace_back();
+    run.length = length;
+    run.content = co_await moment->read(rest.volume, rest.offset, length);
+    co_return reply;
   }
 
   // A failure cuts the body short, which tells the client nothing, so it is logged and audited.
@@ -77,7 +102,7 @@ struct HistoryApi::Reading {
     std::optional<Error> failure;
     try {
       while (runs.empty()) {
-        const VolumeRuns reply = co_await read_runs(cluster, rest, kReadPatience);
+        const VolumeRuns reply = co_await read_next(cluster);
         runs.assign(reply.runs.begin(), reply.runs.end());
         rest.offset = reply.next;
       }
@@ -124,7 +149,7 @@ Task<WebResponse> HistoryApi::activity(std::string group, const WebRequest& requ
 
 Task<WebResponse> HistoryApi::point(std::string group, const WebRequest& request) {
   const auto reading = co_await begin(group);
-  co_await reading->open(point_of(request));
+  co_await reading->open(request);
   co_await require_unspoiled(cluster_, group, reading->moment->mark().time);
   json volumes = json::array();
   for (const auto& [id, volume] : reading->moment->volumes())
@@ -151,7 +176,8 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
   const auto reading = co_await begin(group);
   const bool is_whole = request.method == "GET" && !request.headers.contains("range");
   if (is_whole) reading->source->pin();
-  co_await reading->open(point_of(request));
+  reading->source->judge_only({volume});
+  co_await reading->open(request);
   const Shapes& volumes = reading->moment->volumes();
   const auto found =
       std::ranges::find_if(volumes, [&](const auto& entry) { return entry.second.name == volume; });
@@ -182,14 +208,21 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
     response.headers["content-range"] = fmt::format("bytes {}-{}/{}", range->offset, range->end() - 1, size);
   }
   reading->who = who;
-  reading->download = fmt::format("download {}/{}@{}", group, volume, time);
+  reading->download = fmt::format("download {}/{}@{}{}", group, volume, time,
+                                  reading->caveats.is_unproven ? " --unproven" : "");
   co_await audit_once(who, reading->download);
   const Range wanted = range.value_or(Range{0, size});
   reading->rest = {.group = group,
                    .volume = found->first,
                    .at = reading->moment->position(),
                    .offset = wanted.offset,
-                   .end = wanted.end()};
+                   .end = wanted.end(),
+                   .group_id = (co_await reading->source->catalogue())->group.id};
+  // A short range is read at once, and is not worth a pin.
+  if (request.method == "GET" && !is_whole && wanted.length > reading->rest.most_bytes) {
+    reading->source->pin();
+    co_await reading->source->reload();
+  }
   // Before the head is sent, a failure can still be a refusal that says why.
   if (request.method == "GET" && wanted.length > 0) co_await reading->read_more(cluster_);
   response.length = wanted.length;

@@ -5,6 +5,7 @@
 
 #include "base/util/names.h"
 #include "stored/catalogue/layout.h"
+#include "stored/format/doubts.h"
 #include "stored/timeline/retention.h"
 
 namespace varve {
@@ -40,6 +41,10 @@ const Bookmark* Catalogue::find_bookmark(std::string_view name) const {
 
 std::optional<Timestamp> newest_point(const GroupState& state) {
   return point_at_or_before(state.settled_until(), state, Retention{});
+}
+
+std::optional<Timestamp> newest_exact_point(const GroupState& state) {
+  return newest_point(exact_view(state));
 }
 
 Task<std::optional<Catalogue>> find_any_catalogue(const Bucket& bucket, std::string group,

@@ -41,7 +41,8 @@ struct Catalogue {
 };
 
 // The newest moment that can be restored from a log that has reached `state`, if there is one.
-std::optional<Timestamp> newest_point(const GroupState& state);
+std::optional<Timestamp> newest_point(const GroupState& state);  // It may be doubtful.
+std::optional<Timestamp> newest_exact_point(const GroupState& state);
 
 // The newest catalogue that was published before the call, usually in three round trips. Call it again
 // when an object that it names is missing: a collection may have passed. Throws kNotFound for an unknown

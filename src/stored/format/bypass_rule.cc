@@ -10,6 +10,10 @@ void hold(VolumeState& volume, Timestamp after) {
   if (volume.given_up) volume.doubted_since = std::min(volume.doubted_since, after);
 }
 
+Timestamp promised_until(const VolumeState& volume) {
+  return volume.no_bypass_until.value_or(volume.clean_at + kWaitBeforeBypass);
+}
+
 }  // namespace
 
 void note_splitter(VolumeState& volume, const Attach& details) {
@@ -33,13 +37,15 @@ void hold_bypassers_beside(GroupState& state, const VolumeState& writer) {
   }
 }
 
-// A bypass follows the sending of the splitter's last record, so no host can withdraw older moments.
+// No host can withdraw moments that were promised. One that makes no promises can withdraw none from before
+// it sent its last record.
 void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timestamp bypassed_at) {
   for (auto& [id, volume] : state.volumes) {
     if (volume.splitter != reporter.splitter) continue;
     Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
     // A move to another host counts as hearing it, so only its last write is known to come before.
     if (!volume.former_host.empty()) earliest = std::min(earliest, volume.written_at);
+    earliest = volume.no_bypass_until.value_or(earliest);
     hold(volume, std::min(std::max(bypassed_at, earliest), state.time - 1ns));
   }
   if (state.one_splitter_since) state.one_splitter_since = state.time;
@@ -50,15 +56,31 @@ bool is_overtaken(const GroupState& state, const Vouch& vouch) {
          *vouch.may_bypass_after < state.one_splitter_since.value_or(Timestamp::max());
 }
 
-std::optional<Outage> possible_bypass(const GroupState& state, const VolumeState& volume) {
-  if (!volume.may_bypass || volume.phase == VolumePhase::kFirstCopy) return std::nullopt;
-  Timestamp heard;  // Its volumes go alone together, so any of them speaks for all.
-  for (const auto& [id, sibling] : state.volumes) {
-    if (sibling.splitter == volume.splitter) heard = std::max(heard, sibling.clean_at);
+bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time) {
+  const Timestamp before = promised_until(volume);
+  if (checked.no_bypass_until) {
+    volume.no_bypass_until = std::max(volume.no_bypass_until.value_or(Timestamp{}),
+                                      std::min(*checked.no_bypass_until, time + kWaitBeforeBypass));
+  } else {
+    volume.no_bypass_until.reset();
   }
-  const Timestamp last = state.before_outages(volume.settled_until(state.time));
-  if (last <= heard + kWaitBeforeBypass) return std::nullopt;
-  return Outage{heard, last + 1ns};
+  return volume.may_bypass && time > before + kWaitBeforeBypass;
+}
+
+std::vector<Silence> silences(const GroupState& state) {
+  std::map<uint64_t, Silence> by_splitter;  // Its volumes go alone together, so any of them speaks for all.
+  for (const auto& [id, volume] : state.volumes) {
+    Silence& silence = by_splitter[volume.splitter];
+    silence.splitter = volume.splitter;
+    silence.since = std::max(silence.since, promised_until(volume));
+    silence.written_at = std::max(silence.written_at, volume.written_at);
+    if (volume.may_bypass && volume.phase != VolumePhase::kFirstCopy) silence.host = volume.awaited_host();
+  }
+  std::vector<Silence> found;
+  for (auto& [splitter, silence] : by_splitter) {
+    if (!silence.host.empty() && silence.since < state.time) found.push_back(std::move(silence));
+  }
+  return found;
 }
 
 }  // namespace varve

@@ -1,7 +1,7 @@
 // How a log keeps its group whole, though a splitter that it cannot hear may have been told to bypass it.
 //
 // While one splitter has every volume, the log's end is a state that the group once had, whatever that
-// splitter has written since. So its silence holds no moment back. Once another writer can go on, a volume
+// splitter has written since. So its silence costs no saved write. Once another writer can go on, a volume
 // that may bypass is held: later moments wait for its word, as they do in a `gap` group. See docs/overload.md
 // and models/bypass.pml.
 #pragma once
@@ -26,8 +26,20 @@ void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timesta
 // Whether the volume may have bypassed the log since it made this vouch, while others went on.
 bool is_overtaken(const GroupState& state, const Vouch& vouch);
 
-// The points since its splitter was last heard, if they may be in a bypass. They are served with a warning.
-std::optional<Outage> possible_bypass(const GroupState& state, const VolumeState& volume);
+// A bypass first waits for the log, so each check promises that none begins for that long. Returns whether
+// this one ends a silence that the store may know of.
+bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time);
+
+// A splitter that may bypass, and whose last promise has run out.
+struct Silence {
+  uint64_t splitter = 0;
+  std::string host;
+  Timestamp since;
+  Timestamp written_at;  // Its last change. Even one that arrived late was sent before any bypass.
+
+  Timestamp whole_until() const { return std::max(since, written_at); }
+};
+std::vector<Silence> silences(const GroupState& state);
 
 // As in WriteReply.
 inline uint32_t bypass_needs(const GroupState& state) {

@@ -16,6 +16,9 @@ constexpr size_t kMaxMistimed = 100;
 // Only so many of the newest are kept for a small lead of the hosts, since each slow frame shows one.
 constexpr size_t kMostAwaiting = 4;
 
+// Poor time servers leave clocks this far apart. More is a fault, which a reading need not bound.
+constexpr Duration kLargestSkew = 100ms;
+
 bool is_near(Duration one, Duration other, Duration distance) {
   return abs(one - other) <= abs(distance) / 3;
 }
@@ -222,6 +225,19 @@ bool decide_for(const OutsideLeads& outside, Duration lead, Duration other) {
 
 std::vector<Outage> unplaced_times(const GroupState& log) {
   return judge(log.clock_readings, log.clock_readings.size(), log.mistimed);
+}
+
+std::optional<Duration> skew_at(const GroupState& log, Timestamp time) {
+  std::vector<ClockReading> agreed = log.clock_readings;
+  Duration skew{};
+  for (ClockReading& reading : agreed) {
+    const Duration width = std::max<Duration>(reading.most, 0s) - std::min<Duration>(reading.least, 0s);
+    if (width > kLargestSkew) continue;
+    skew = std::max(skew, width);
+    reading.least = reading.most = {};
+  }
+  if (find_outage(judge(agreed, agreed.size(), log.mistimed), time) != nullptr) return std::nullopt;
+  return (2 * skew) + kTimeTolerance;  // A reading does not follow small changes.
 }
 
 std::vector<Outage> unconfirmed_times(const GroupState& log) {

@@ -21,8 +21,10 @@ bool decide_for(const OutsideLeads& outside, Duration lead, Duration other);
 // In order, and disjoint.
 std::vector<Outage> unplaced_times(const GroupState& log);
 
-// The times that are served with a warning, since no independent clock has borne their labels out. In order,
-// and disjoint.
+// If only a small difference between the nodes' clocks leaves `time` unplaced: how far a label may be off.
+std::optional<Duration> skew_at(const GroupState& log, Timestamp time);
+
+// The times whose labels no independent clock has borne out. They are refused too. In order, and disjoint.
 std::vector<Outage> unconfirmed_times(const GroupState& log);
 
 // Nothing can bear out the labels between these two any more.

@@ -38,7 +38,7 @@ std::vector<Outage> GroupState::unproven_stretches() const {
   for (const auto& [id, volume] : volumes) {
     if (volume.doubt != Doubt::kNone) insert_stretch(stretches, {volume.doubted_since});
     if (volume.rechecked_since) insert_stretch(stretches, {*volume.rechecked_since});
-    if (volume.unchecked_since) insert_stretch(stretches, {*volume.unchecked_since});
+    if (volume.checked_until() < time) insert_stretch(stretches, {volume.checked_until()});
     if (volume.may_start_alone) insert_stretch(stretches, {volume.clean_at});
   }
   return stretches;
@@ -85,6 +85,15 @@ std::vector<Outage> GroupState::gaps_and_withheld() const {
 }
 
 void GroupState::judge_only(std::span<const std::string> names) {
+  // Another splitter's bypass would tear the group, but takes nothing from these volumes.
+  const bool has_any =
+      std::ranges::any_of(names, [&](const std::string& name) { return find_volume(name).has_value(); });
+  for (auto& [id, volume] : volumes) {
+    if (has_any && std::ranges::count(names, volume.name) == 0 && volume.may_bypass && volume.vouched_until) {
+      volume.may_bypass = false;
+      volume.vouched_until.reset();
+    }
+  }
   std::vector<Outage> explained;
   for (const FirstCopy& copy : copying) insert_stretch(explained, copy.when);
   for (const Outage& stretch : explained) remove_stretch(first_copies, stretch);

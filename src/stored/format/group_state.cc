@@ -15,10 +15,9 @@
 namespace varve {
 namespace {
 
-// Past this, the oldest two stretches become one, which refuses nothing.
-constexpr size_t kMaxSuspect = 100;
-
-constexpr size_t kMaxUnproven = 100;
+// Past these, the two nearest stretches become one.
+constexpr size_t kMaxSuspect = 2000;
+constexpr size_t kMaxUnproven = 2000;
 constexpr size_t kMaxWithheldForHost = 100;
 constexpr size_t kMaxCopying = 2 * kMaxVolumesInGroup;
 
@@ -71,8 +70,15 @@ void leave_unproven(GroupState& state, Timestamp from, Timestamp to) {
 
 // Nothing will tell any more whether its disk held its origin.
 void abandon_check(GroupState& state, VolumeState& volume) {
-  if (const auto since = std::exchange(volume.unchecked_since, std::nullopt))
-    leave_unproven(state, *since, state.time + 1ns);
+  if (volume.checked_until() < state.time) leave_unproven(state, volume.checked_until(), state.time + 1ns);
+  volume.unchecked_since.reset();
+}
+
+// Returns whether that makes later moments unproven.
+bool note_use_of_disk(VolumeState& volume, bool used_only_checked, Timestamp time) {
+  if (used_only_checked || !volume.unchecked_since || volume.used_unchecked_at < time) return false;
+  volume.used_unchecked_at = time - 1ns;
+  return true;
 }
 
 // Nobody can vouch for the volume any more. What waited for that, up to `last`, waits for an operator.
@@ -110,11 +116,7 @@ void stop_expecting(GroupState& state, VolumeState& volume, Timestamp time) {
   if (std::exchange(volume.may_start_alone, false)) leave_unproven(state, volume.clean_at, time);
 }
 
-void limit_suspect(std::vector<Outage>& suspect) {
-  if (suspect.size() <= kMaxSuspect) return;
-  suspect[1].from = suspect[0].from;
-  suspect.erase(suspect.begin());
-}
+void limit_suspect(std::vector<Outage>& suspect) { insert_within(suspect, {}, {}, kMaxSuspect); }
 
 // The moments after `since`, up to the gap that begins at `until`, may lack another program's write.
 void suspect_before_gap(GroupState& state, const VolumeState& volume, Timestamp since, Timestamp until) {
@@ -124,9 +126,14 @@ void suspect_before_gap(GroupState& state, const VolumeState& volume, Timestamp 
 }
 
 // For a volume whose splitter may never say whether it was bypassed.
-void suspect_silence(GroupState& state, const VolumeState& volume) {
-  if (const auto silence = possible_bypass(state, volume)) insert_stretch(state.suspect, *silence);
-  limit_suspect(state.suspect);
+void abandon_silence(GroupState& state, VolumeState& volume) {
+  if (!volume.may_bypass) return;
+  for (const Silence& silence : silences(state)) {
+    if (silence.splitter != volume.splitter) continue;
+    leave_unproven(state, silence.since, silence.whole_until());
+    leave_unproven(state, silence.whole_until(), state.time);
+  }
+  if (!volume.vouched_until) volume.may_bypass = false;  // A held one would pass for a `gap` group's.
 }
 
 // Retention keeps the moment at which a splitter was last heard, and may have thinned later ones. So that is
@@ -144,7 +151,8 @@ Timestamp moment_before_change(const GroupState& state, const VolumeState& volum
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
   if (details.bypassed_at) hold_bypassers_from(state, volume, *details.bypassed_at);
-  if (details.bypassed_at && volume.given_up) details.found_loss = true;  // No hold applies to it.
+  // No hold applies to a host that was given up.
+  if (details.bypassed_at && volume.given_up && volume.may_bypass) details.found_loss = true;
   if (details.cannot_vouch) withhold(state, volume, time);
   if (!details.outside_change) stop_expecting(state, volume, time + 1ns);
   if (volume.phase != VolumePhase::kFirstCopy) {
@@ -155,7 +163,10 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     if (details.fails_check)
       from = std::min(from, std::exchange(volume.unchecked_since, std::nullopt).value_or(from));
     if (details.abandons_check) abandon_check(state, volume);
-    if (details.is_unchecked) volume.unchecked_since = volume.unchecked_since.value_or(time);
+    if (details.is_unchecked && !volume.unchecked_since) {
+      volume.unchecked_since = time;
+      volume.used_unchecked_at = Timestamp::max();
+    }
     if (const auto& change = details.outside_change) {
       const bool was_cut_off = change->may_precede_silence && time < volume.silent_until + kLongestUnchecked;
       const Timestamp checked = was_cut_off ? volume.silent_from : volume.clean_at;
@@ -182,6 +193,8 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     }
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
+    // The copy may erase what the recheck was to find.
+    if (volume.rechecked_since) leave_unproven(state, *volume.rechecked_since, from + 1ns);
   }
   volume.end_doubt();
   volume.awaits_repair = false;
@@ -193,6 +206,7 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
 
 // Returns whether that ends a fill or a check.
 bool note_whole_disk(VolumeState& volume, uint64_t disk) {
+  if (disk != 0) volume.whole_disk = disk;
   if (disk == 0 || (disk != volume.unfilled_disk && !volume.unchecked_since)) return false;
   if (disk == volume.unfilled_disk) volume.unfilled_disk = 0;
   volume.is_filling = false;
@@ -210,9 +224,10 @@ Detach detach_of(const Record& record) {
 
 void assign(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
-  if (volume.is_awaited()) volume.former_host = std::string(volume.awaited_host());
+  if (volume.is_awaited() || volume.may_bypass) volume.former_host = std::string(volume.awaited_host());
   volume.host = record.payload.text();
-  suspect_silence(state, volume);
+  if (!volume.no_bypass_until)
+    volume.no_bypass_until = volume.clean_at;  // The move is no word of its splitter.
   stop_expecting(state, volume, record.time);
   volume.clean_at = record.time;
 }
@@ -230,7 +245,7 @@ void attach(GroupState& state, const Record& record) {
   volume.host = details.host;
   volume.session = details.session;
   if (std::exchange(volume.lineage, details.lineage) != details.lineage) {
-    suspect_silence(state, volume);
+    abandon_silence(state, volume);
     abandon_check(state, volume);
     volume.is_filling = false;
     volume.disk = {};
@@ -250,6 +265,7 @@ void attach(GroupState& state, const Record& record) {
 bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   const auto details = decode<Vouch>(record.payload);
   auto [until, rechecks, says_it_was_away, may_bypass_after, has_compared_all, used_only_checked] = details;
+  const bool uses_unchecked = note_use_of_disk(volume, used_only_checked, record.time);
   // If this is still set, it is back from a clean stop too soon to have started alone.
   const bool was_away = says_it_was_away && !volume.may_start_alone;
   if (was_away && volume.vouched_until) {
@@ -258,12 +274,17 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
                    std::min(until.value_or(record.time), record.time));
   }
   if (is_overtaken(state, details)) until = volume.vouched_until.value_or(record.time);
+  if (may_bypass_after && !volume.may_bypass)
+    volume.no_bypass_until = std::max(volume.no_bypass_until.value_or(record.time), record.time);
   volume.may_bypass = may_bypass_after.has_value();
-  const bool routine = volume.doubt == Doubt::kNone && !says_it_was_away &&
+  const bool routine = volume.doubt == Doubt::kNone && !says_it_was_away && !uses_unchecked &&
                        until.has_value() == volume.vouched_until.has_value() &&
                        rechecks == volume.rechecked_since.has_value();
-  // A comparison cannot find a write that the host lost too, or that was overwritten before its turn.
-  if (volume.rechecked_since && !rechecks) leave_unproven(state, *volume.rechecked_since, record.time);
+  if (volume.rechecked_since && !rechecks && !has_compared_all)
+    leave_unproven(state, *volume.rechecked_since, record.time);
+  // No comparison finds a write that the host has lost too. It would lie where the log has no record.
+  if (rechecks && volume.doubt != Doubt::kNone)
+    leave_unproven(state, volume.doubted_since, volume.doubted_at);
   // The log fixes how far back a recheck can reach, so that no host can withdraw earlier points.
   const Timestamp doubted = volume.doubt == Doubt::kNone ? record.time : volume.doubted_since;
   volume.rechecked_since = rechecks ? std::optional(volume.rechecked_since.value_or(doubted)) : std::nullopt;
@@ -291,7 +312,7 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
 
 void retire(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
-  suspect_silence(state, volume);
+  abandon_silence(state, volume);
   if (record.kind == RecordKind::kRetire) withhold(state, volume, record.time - 1ns);
   stop_expecting(state, volume, record.time);
   if (volume.is_awaited()) lapse(state, volume, record.time - 1ns);
@@ -454,7 +475,10 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       if (record.offset != 0) note_other_writer(state, record);
-      return note_whole_disk(volume, checked.whole_disk) || record.offset != 0;
+      const bool ends_silence = note_promise(volume, checked, record.time);
+      const bool uses_unchecked = note_use_of_disk(volume, checked.used_only_checked, record.time);
+      return note_whole_disk(volume, checked.whole_disk) || record.offset != 0 || ends_silence ||
+             uses_unchecked;
     }
     case RecordKind::kDetach:
       volume.attached = false;

@@ -70,6 +70,8 @@ bool looks_random(const Record& write) {
 }
 
 void count_activity(const Change& write, Activity& activity) {
+  if (write.kind == Change::Kind::kZero && !write.is_copy) activity.zeroed_bytes += write.length;
+  if (write.kind != Change::Kind::kWrite) return;
   if (!write.is_copy) ++activity.writes;
   (write.is_copy ? activity.copied_bytes : activity.bytes) += write.length;
   if (write.looks_random)
@@ -78,7 +80,8 @@ void count_activity(const Change& write, Activity& activity) {
 
 void count_activity(const Changes& changes, std::map<VolumeId, Activity>& by_volume) {
   for (const Change& change : changes.list) {
-    if (change.kind == Change::Kind::kWrite) count_activity(change, by_volume[change.volume]);
+    if (change.kind == Change::Kind::kWrite || change.kind == Change::Kind::kZero)
+      count_activity(change, by_volume[change.volume]);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stored/format/clock_readings.h"
+#include "stored/format/doubts.h"
 #include "stored/timeline/objects.h"
 
 namespace varve {
@@ -113,12 +114,14 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   // Unsettled moments may yet become points, or a gap. What either outcome needs is kept.
   GroupState vouched = state;
   vouched.volumes.clear();
-  // Withheld moments may yet be released, and a first copy leaves the other volumes their points.
+  GroupState exact = exact_view(state);
+  exact.volumes.clear();
+  // Withheld moments can be had on request, and a first copy leaves the other volumes their points.
   GroupState lenient = vouched;
   lenient.withheld.clear();
   lenient.judge_only({});
   const auto keep_newest_until = [&](Timestamp time) {
-    for (const GroupState* view : {&vouched, &lenient}) {
+    for (const GroupState* view : {&exact, &vouched, &lenient}) {
       if (const auto newest = point_at_or_before(time, *view, kept)) plan.points.push_back(*newest);
     }
   };
@@ -136,7 +139,7 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     if (volume.unchecked_since) keep_newest_until(*volume.unchecked_since);
   }
   for (const RetentionTier& tier : policy.keep) {
-    for (const GroupState* view : {&vouched, &lenient}) {
+    for (const GroupState* view : {&exact, &vouched, &lenient}) {
       keep_first_of_each_period(tier, *view, kept, now, Naming::kAny, {}, plan);
       keep_first_of_each_period(tier, *view, kept, now, Naming::kByTime, spoiled, plan);
     }

@@ -60,7 +60,7 @@ void expect_gap_is_known(const Fault& earlier, const Fault& later, bool is_known
               is_known ? std::optional(ErrorCode::kInGap) : std::nullopt);
     if (!is_known) {
       EXPECT_THAT(caveats_of(reader.source, inside, inside).warnings,
-                  testing::Contains(testing::HasSubstr("a gap that was found lately may be unknown")));
+                  testing::Contains(testing::HasSubstr("such a finding would be unknown")));
     }
     EXPECT_EQ(co_await failure_of(reader.open(before)), std::nullopt);
   });

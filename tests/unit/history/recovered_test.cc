@@ -18,7 +18,7 @@ TEST(Moment, JustBeforeEveryNodeLostPowerOpensBeforeItIsShipped) {
     }
     co_await estate.wait_until_protected();
     TestReader reader(estate);
-    const auto moment = co_await reader.open(down);
+    const auto moment = co_await reader.open(Resolved{down});
     EXPECT_LT((co_await reader.source.catalogue())->state.time, down);
     EXPECT_TRUE(co_await read_whole(*moment) == host.primary->content());
   });

@@ -1,6 +1,7 @@
 // A silent copy returns to a volume that is in an open gap. No process can go back with its memory here, so
 // the dead leader's journal is given writes that its follower has never seen.
 #include "../splitter/estate.h"
+#include "base/util/units.h"
 #include "history/moment.h"
 #include "history/point.h"
 #include "node/journal/journal.h"
@@ -82,11 +83,17 @@ struct Story {
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     for (ClusterClient* cluster : {&estate.admin, static_cast<ClusterClient*>(nullptr)}) {
       Source source(archive, "g", cluster);
-      const Timestamp time = co_await resolve_point(source, Latest{});
+      Timestamp time = co_await resolve_point(source, Latest{});
+      if (is_unproven) {  // `latest` stays before it, and names it.
+        const std::string warning = caveats_of(source, Latest{}, time).warnings.at(0);
+        time = parse_time(warning.substr(warning.rfind(' ') + 1));
+        source.accept_unproven();
+        co_await resolve_point(source, time);
+      }
       const auto moment = co_await Moment::open(source, {time});
       EXPECT_TRUE(co_await moment->read(id, 0, moment->volumes().at(id).size) == content)
           << volume << " is wrong";
-      EXPECT_EQ(caveats_of(source, Latest{}, time).is_unproven, is_unproven);
+      EXPECT_EQ(caveats_of(source, time, time).is_unproven, is_unproven);
     }
   }
 

@@ -66,17 +66,17 @@ TEST(WithEtcd, AMomentThatWasCalledExactIsAGapOnceEveryDiskHasForgottenIt) {
   });
 }
 
-TEST(WithoutEtcd, AMomentThatEveryDiskMayForgetIsNeverCalledExact) {
+TEST(WithoutEtcd, AMomentThatEveryDiskHasForgottenIsRefused) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     const Given served = co_await serve_and_restart(estate, host, false, true);
-    EXPECT_TRUE(served.caveats.is_unproven);
-    EXPECT_THAT(served.caveats.warnings, testing::ElementsAre(testing::HasSubstr("etcd does not answer")));
-    EXPECT_TRUE((co_await caveats_at(estate, served.time)).is_unproven);
+    EXPECT_THAT(served.caveats.warnings, testing::IsEmpty());
+    co_await sleep_for(1min);
+    EXPECT_EQ(co_await failure_of(caveats_at(estate, served.time)), ErrorCode::kInGap);
   });
 }
 
-TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdIsBack) {
+TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdOrEveryHostHasSpoken) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
@@ -84,9 +84,12 @@ TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdIsBack) {
     co_await estate.ship();
     estate.etcd.faults().down = true;
     co_await host.scribble(3);
+    EXPECT_THAT((co_await caveats_at(estate, co_await Estate::moment())).warnings, testing::IsEmpty());
+    host.cut_off();
+    co_await sleep_for(10ms);
     const Timestamp later = co_await Estate::moment();
     EXPECT_THAT((co_await caveats_at(estate, shipped)).warnings, testing::IsEmpty());
-    EXPECT_TRUE((co_await caveats_at(estate, later)).is_unproven);
+    EXPECT_EQ(co_await failure_of(caveats_at(estate, later)), ErrorCode::kInGap);
     estate.etcd.faults().down = false;
     EXPECT_THAT((co_await caveats_at(estate, later)).warnings, testing::IsEmpty());
   });

@@ -1,7 +1,7 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
 #include "node/log/placement.h"
-#include "world/known_issue.h"
+#include "unit/splitter/unproven.h"
 
 namespace varve::splitter {
 namespace {
@@ -317,11 +317,11 @@ TEST(Blackout, ALostWriteLeavesNoHoleIfTheStateDirectoryKeptItsSyncs) {
 }
 
 // The state directory drops what it had synced, too.
-TEST(KnownIssue, OverwrittenLostWriteLeavesAHole) {
+TEST(Blackout, AMomentWhoseLostWriteHasLeftNoTraceIsRefused) {
   for (const Sequel sequel :
        {Sequel::kHostLost, Sequel::kStateLost, Sequel::kCopied, Sequel::kOverwrittenUnnoted}) {
     SCOPED_TRACE(static_cast<int>(sequel));
-    expect_known_issue("the disk never held that", [&](bool is_lost) {
+    for (const bool is_lost : {false, true}) {
       const auto body = [&](Estate& estate) -> Task<> {
         Site site(estate);
         co_await site.begin();
@@ -332,11 +332,11 @@ TEST(KnownIssue, OverwrittenLostWriteLeavesAHole) {
         co_await sleep_for(10s);
         estate.store.faults().down = false;
         co_await sleep_for(3min);
-        if (is_lost && co_await failure_of(estate.restore(moment)) == ErrorCode::kInGap) co_return;
-        EXPECT_TRUE(co_await estate.restore(moment) == held) << "the disk never held that";
+        EXPECT_EQ(co_await failure_of(ask_for(estate, moment)), ErrorCode::kInGap);
+        if (!is_lost) EXPECT_TRUE(co_await estate.restore(moment) == held);
       };
       simulate(body, {}, 1);
-    });
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "history/point.h"
 #include "protocol/access_messages.h"
 #include "unit/splitter/estate.h"
+#include "unit/splitter/unproven.h"
 #include "world/known_issue.h"
 
 namespace varve::splitter {
@@ -370,7 +371,7 @@ TEST(KnownIssue, AMachineThatHasFailedOverIsBypassedBesideANewcomer) {
   });
 }
 
-TEST(Bypass, ASilentHostsMomentsHaveAWarningUntilItHasVouched) {
+TEST(Bypass, ASilentHostsMomentsAreRefusedUntilItHasVouched) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
@@ -380,8 +381,7 @@ TEST(Bypass, ASilentHostsMomentsHaveAWarningUntilItHasVouched) {
     host.power_cut();
     co_await sleep_for(3s);
     const Timestamp silent = co_await Estate::moment();
-    EXPECT_TRUE(co_await estate.restore(silent) == host.primary->content());
-    EXPECT_THAT(co_await warnings_at(estate, silent), ElementsAre(HasSubstr("last heard")));
+    EXPECT_TRUE(co_await restore_unproven(estate, silent) == host.primary->content());
     EXPECT_THAT(co_await warnings_at(estate, before), IsEmpty());
     co_await host.protect();
     EXPECT_THAT(co_await warnings_at(estate, silent), IsEmpty());
@@ -392,7 +392,7 @@ TEST(Bypass, ASilentHostsMomentsHaveAWarningUntilItHasVouched) {
   });
 }
 
-TEST(Bypass, ThatIsNeverReportedKeepsAWarning) {
+TEST(Bypass, ThatIsNeverReportedStaysUnproven) {
   enum class Sequel : uint8_t { kAnotherDisk, kMoved, kRetired };
   for (const Sequel sequel : {Sequel::kAnotherDisk, Sequel::kMoved, Sequel::kRetired}) {
     simulate([=](Estate& estate) -> Task<> {
@@ -404,7 +404,7 @@ TEST(Bypass, ThatIsNeverReportedKeepsAWarning) {
       next.primary->tamper(make_write(0, host.primary->content()), sim::SimPrimary::Trace::kNone);
       co_await cut_off_and_bypass(host);
       const Timestamp inside = co_await Estate::moment();
-      EXPECT_THAT(co_await warnings_at(estate, inside), ElementsAre(HasSubstr("in a bypass")));
+      co_await restore_unproven(estate, inside);
       host.kill();
       estate.network.reset_connections("host");  // Its last records are lost too.
       estate.network.heal();
@@ -416,15 +416,15 @@ TEST(Bypass, ThatIsNeverReportedKeepsAWarning) {
       if (sequel != Sequel::kRetired) co_await next.protect();
       co_await estate.ship();
       for (const bool from_store : {false, true}) {
-        EXPECT_THAT(co_await warnings_at(estate, inside, from_store), ElementsAre(HasSubstr("is suspect")));
+        co_await restore_unproven(estate, inside, from_store);
         EXPECT_THAT(co_await warnings_at(estate, before, from_store), IsEmpty());
       }
     });
   }
 }
 
-TEST(KnownIssue, ABypassJustAfterAHostsLastWordHasNoWarning) {
-  expect_known_issue("it has no warning", [](bool is_one_way) {
+TEST(Bypass, JustAfterAHostsLastWordIsRefusedToo) {
+  for (const bool is_one_way : {false, true}) {
     const auto body = [=](Estate& estate) -> Task<> {
       TestHost host(estate);
       co_await host.protect();
@@ -435,10 +435,10 @@ TEST(KnownIssue, ABypassJustAfterAHostsLastWordHasNoWarning) {
         if (part == 1) co_await sleep_for(500ms);
         co_await host.scribble(1);
       });
-      EXPECT_FALSE((co_await warnings_at(estate, co_await Estate::moment())).empty()) << "it has no warning";
+      co_await restore_unproven(estate, co_await Estate::moment());
     };
     simulate(body, {}, 1);
-  });
+  }
 }
 
 TEST(Bypass, AHostThatStoppedCleanlyHoldsNoMomentAndCannotStartAlone) {

@@ -2,6 +2,7 @@
 #include "estate.h"
 #include "history/point.h"
 #include "history/read_ahead.h"
+#include "unit/splitter/unproven.h"
 
 namespace varve::splitter {
 namespace {
@@ -22,6 +23,13 @@ struct Reader {
     caveats = caveats_of(source, point, time);
     moment = co_await Moment::open(source, {time});
     served.emplace(*moment, 4 * kMiB);
+  }
+
+  // It must be refused until it is asked for.
+  Task<> open_unproven(Timestamp time) {
+    EXPECT_EQ(co_await failure_of(open(time)), ErrorCode::kInGap);
+    source.accept_unproven();
+    co_await open(time);
   }
 
   Task<Bytes> read() { return served->read(moment->volumes().begin()->first, kRange.offset, kRange.length); }
@@ -105,7 +113,7 @@ TEST(Doubt, GivingUpMakesMomentsUnprovenThroughRestartsAndRetirement) {
       co_await estate.ship();
       for (const bool from_store : {false, true}) {
         Reader reader(estate, from_store);
-        co_await reader.open(loss.at);
+        co_await reader.open_unproven(loss.at);
         EXPECT_TRUE(co_await reader.read() == loss.kept);
         EXPECT_TRUE(reader.caveats.is_unproven);
       }
@@ -122,7 +130,7 @@ TEST(Doubt, WithoutAClusterAHostCanBeGivenUpForOneReading) {
     for (auto& [name, machine] : estate.machines) machine.node.reset();
     Reader reader(estate, true);
     reader.source.give_up({"host"});
-    co_await reader.open(loss.at);
+    co_await reader.open_unproven(loss.at);
     EXPECT_TRUE(co_await reader.read() == loss.kept);
     EXPECT_TRUE(reader.caveats.is_unproven);
   });
@@ -137,7 +145,7 @@ TEST(Doubt, AGapThatOnlyTheLeaderKnowsOfStopsOldAndNewReaders) {
     Reader early(estate, false);
     Reader from_store(estate, true);
     for (Reader* reader : {&early, &from_store}) {
-      co_await reader->open(loss.at);
+      co_await reader->open_unproven(loss.at);
       co_await reader->read();
     }
 
@@ -151,7 +159,7 @@ TEST(Doubt, AGapThatOnlyTheLeaderKnowsOfStopsOldAndNewReaders) {
     co_await sleep_for(200ms);
     EXPECT_THAT((co_await Reader(estate, false).source.reload())->state.gaps, IsEmpty());
     EXPECT_EQ(co_await failure_of(early.read()), ErrorCode::kInGap);
-    EXPECT_EQ(co_await failure_of(Reader(estate, false).open(loss.at)), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(Reader(estate, false).open_unproven(loss.at)), ErrorCode::kInGap);
 
     estate.store.faults() = usual;
     co_await sleep_for(1min);
@@ -174,11 +182,10 @@ TEST(Doubt, ASilentHostOfAGapGroupCanBeGivenUpAndReplaced) {
         replacement.options.supersedes_until = Timestamp::max();
         co_await replacement.protect();
         Reader reader(estate, false);
-        co_await reader.open(later);
+        co_await reader.open_unproven(later);
         EXPECT_TRUE(co_await reader.read() == last);
         EXPECT_TRUE(reader.caveats.is_unproven);
-        co_await reader.open(Latest{});
-        EXPECT_THAT(reader.caveats.warnings, IsEmpty());
+        EXPECT_THAT((co_await ask_for(estate, Latest{})).caveats.warnings, IsEmpty());
       },
       kGapPolicy);
 }
@@ -222,7 +229,7 @@ TEST(Doubt, WhatAStoppedHostMayHaveWrittenAloneStaysUnprovenIfItNeverTells) {
           EXPECT_EQ(co_await failure_of(reader.open(alone)), ErrorCode::kInGap) << ending;
           const GiveUpRequest consent{.host = "host"};
           co_await estate.admin.call_leader("g", consent, 5s);
-          co_await reader.open(alone);
+          co_await reader.open_unproven(alone);
           EXPECT_TRUE(reader.caveats.is_unproven) << ending;
         },
         kGapPolicy, 1);
@@ -258,11 +265,10 @@ TEST(Doubt, WhatAHostWroteAloneIsUnprovenThoughItWentBackToJustBeforeThat) {
           co_await estate.ship();
           for (const bool from_store : {false, true}) {
             Reader reader(estate, from_store);
-            co_await reader.open(alone);
+            co_await reader.open_unproven(alone);
             EXPECT_TRUE(reader.caveats.is_unproven) << how;
             for (const Point& proven : {Point(heard), Point(Latest{})}) {
-              co_await reader.open(proven);
-              EXPECT_FALSE(reader.caveats.is_unproven) << how;
+              EXPECT_FALSE((co_await ask_for(estate, proven, {from_store})).caveats.is_held_back) << how;
             }
           }
         },
@@ -288,10 +294,9 @@ TEST(Doubt, AHostOfAGapGroupProvesItsSilenceUnlessItsClockStoodStill) {
           process.resume();
           co_await sleep_for(20s);
           Reader reader(estate, false);
-          co_await reader.open(silent);
+          co_await (lost > 0s ? reader.open_unproven(silent) : reader.open(silent));
           EXPECT_EQ(reader.caveats.is_unproven, lost > 0s);
-          co_await reader.open(Latest{});
-          EXPECT_THAT(reader.caveats.warnings, IsEmpty());
+          EXPECT_THAT((co_await ask_for(estate, Latest{})).caveats.warnings, IsEmpty());
           process.enter([&] { host.kill(); });
         },
         kGapPolicy, 1);
@@ -346,23 +351,23 @@ TEST(Doubt, AVouchThatWasHeldUpDoesNotHideWhatAGivenUpHostWroteAlone) {
   EXPECT_THAT(state.gaps, ElementsAre(Outage{stalled}));
 }
 
-TEST(Doubt, ASplitterThatCannotKnowItsLastWriteProvesOnlyWhatFollowsItsComparison) {
+TEST(Doubt, ASplitterThatCannotKnowItsLastWriteProvesOnlyWhatFollowsTheRestart) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
     const Bytes saved = co_await write(estate, host);
     host.power_cut();
-    co_await restart_all_nodes(estate);
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
     const Timestamp down = co_await Estate::moment();
+    co_await restart_all_nodes(estate);
     co_await host.start();
     co_await sleep_for(1min);
     EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
     Reader reader(estate, false);
-    co_await reader.open(down);
+    co_await reader.open_unproven(down);
     EXPECT_TRUE(co_await reader.read() == saved);
     EXPECT_TRUE(reader.caveats.is_unproven);
-    co_await reader.open(Latest{});
-    EXPECT_THAT(reader.caveats.warnings, IsEmpty());
+    EXPECT_THAT((co_await ask_for(estate, Latest{})).caveats.warnings, IsEmpty());
   });
 }
 

@@ -67,7 +67,16 @@ Task<Timestamp> Estate::moment() {
 Task<Bytes> Estate::restore(Timestamp time, std::optional<Range> range) {
   Archive archive({*admin_store, {}}, 8 * kMiB);
   Source source(archive, "g", &admin);
-  const auto opened = co_await Moment::open(source, {co_await resolve_point(source, time)});
+  try {
+    co_await resolve_point(source, time);
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find("--unproven") == std::string_view::npos ||
+        point_at_or_before(time, source.newest_state(), {}, Naming::kByTime) != time)
+      throw;
+    source.accept_unproven();
+  }
+  if (source.accepts_unproven()) co_await resolve_point(source, time);
+  const auto opened = co_await Moment::open(source, {time});
   const auto& [id, shape] = *opened->volumes().begin();
   const Range wanted = range.value_or(Range{0, shape.size});
   co_return co_await opened->read(id, wanted.offset, wanted.length);

@@ -43,7 +43,8 @@ class Estate {
   // A moment that is after all that has happened, and before all that follows.
   static Task<Timestamp> moment();
 
-  // Throws if that moment is refused.
+  // Throws if that moment is lost, or waits for a host. One that is only doubtful is asked for as unproven,
+  // so that no doubt passes for a gap. To test doubts, use unproven.h.
   Task<Bytes> restore(Timestamp time, std::optional<Range> range = {});
   Task<OrderStatus> order(Order order) { return give_order(admin, "g", "v", std::move(order)); }
   Bytes noise(size_t length);

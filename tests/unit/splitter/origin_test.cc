@@ -23,7 +23,7 @@ TEST(Origin, OnlyWhatHasChangedSinceIsCopiedAndTheFirstWriteIsInAPoint) {
             const Timestamp first = co_await Estate::moment();
             EXPECT_TRUE((co_await estate.restore(first)).text() ==
                         std::string(then.text()).replace(kFar - 9, 5, "first"));
-            EXPECT_EQ(co_await is_unproven(estate, first), !fills);
+            EXPECT_EQ(co_await is_unproven(estate, first), !fills && later > 0);
             EXPECT_EQ(co_await count_pins(estate), 1);
             host.is_held = false;
             co_await wait_until_whole(estate);
@@ -49,6 +49,7 @@ TEST(Origin, AWrongByteMakesAllSinceAGapThoughItIsOverwrittenFirst) {
       NewHost host(estate, then);
       host.flip(kFar + 1);
       co_await host.start();
+      co_await host.volume().read(kFar, 2);
       const Timestamp first = co_await Estate::moment();
       EXPECT_TRUE(co_await is_unproven(estate, first));
       co_await host.volume().write(kFar - 100, estate.noise(overwrites ? 200 : 101));
@@ -93,6 +94,7 @@ TEST(Origin, ACheckThatNeverEndedProvesNothing) {
           NewHost host(estate, co_await make_history(estate));
           host.flip(kFar);
           co_await host.start();
+          co_await host.volume().read(kFar, 2);
           const Timestamp first = co_await Estate::moment();
           co_await host.volume().write(kFar, estate.noise(1));
           co_await host.stop();

@@ -29,6 +29,8 @@ struct TwoHosts {
   }
 
   Task<> expect_unproven(Source& source) const {
+    EXPECT_EQ(co_await failure_of(resolve_point(source, moment)), ErrorCode::kInGap);
+    source.accept_unproven();
     const auto opened = co_await Moment::open(source, {co_await resolve_point(source, moment)});
     EXPECT_TRUE(co_await opened->read(opened->volumes().rbegin()->first, 0, kSize) == wanted);
     EXPECT_TRUE(caveats_of(source, moment, moment).is_unproven);

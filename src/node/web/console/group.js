@@ -18,13 +18,14 @@ function troubleAt(time, { gaps, spoiled, suspect, unproven }) {
   const isInside = ({ from, to }) => from < time && (!to || time < to);
   if (gaps.some(isInside)) return "in a gap";
   if (spoiled.some(({ from, to }) => from <= time && (!to || time <= to))) return "may be damaged";
-  return unproven.some(isInside) || suspect.some(isInside) ? "with a warning" : "";
+  if (unproven.some(isInside)) return "unproven";
+  return suspect.some(isInside) ? "with a warning" : "";
 }
 
 function details(pick) {
   const button = (text, point) => html("button", { onclick: () => pick(point) }, text);
   const suspicions = listCard("Began to fill with what looks encrypted", ["Volume", "After", ""],
-    ({ name, time }) => [html("span", { class: "bad" }, name), exact(time), button("Pick the moment before", time)], ({ name }) => name);
+    ({ name, time, point }) => [html("span", { class: "bad" }, name), exact(time), button("Pick the moment before", point ?? time)], ({ name }) => name);
   const pin = (bookmark) => (bookmark.pinned ? "pinned" : "");
   const bookmarks = listCard("Bookmarks", ["Name", "Time", "", ""],
     (bookmark) => [button(bookmark.name, bookmark.name), exact(bookmark.time), pin(bookmark), html("span", { class: "bad" }, bookmark.trouble)],
@@ -38,11 +39,11 @@ function details(pick) {
   // By the group's field. Each is shown only while it has entries.
   const caveats = {
     suspect: stretches("With a warning: a primary may have held bytes that history lacks"),
-    unproven: stretches("With a warning: acknowledged writes may be missing"),
+    unproven: stretches("Unproven: acknowledged writes may be missing"),
   };
   function show({ group, bookmarks: marks, knowsBookmarks, activity }) {
     const pinned = group.volumes.filter((volume) => volume.last_clean).map(({ name, last_clean: time }) => ({ name, time }));
-    const shipped = activity.volumes.flatMap(({ name, suspicious }) => suspicious.map((each) => ({ name, time: each.last_before })));
+    const shipped = activity.volumes.flatMap(({ name, suspicious }) => suspicious.map((each) => ({ name, time: each.last_before, point: each.point })));
     const found = [...pinned, ...shipped.filter((one) => !pinned.some(({ name, time }) => name === one.name && time === one.time))];
     suspicions.element.hidden = found.length === 0;
     suspicions.show(found);

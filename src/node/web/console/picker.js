@@ -65,17 +65,19 @@ export function picker(name, session, onPicked) {
     const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
     const found = await call(["groups", name, "point"], { at: point, zone }).catch((error) => ({ error }));
     if (turn !== asked || !answer.isConnected) return;
-    // Those of `latest` are not given again for its time.
-    if (shown?.warnings && found.warnings) found.warnings = [...new Set([...shown.warnings, ...found.warnings])];
+    // Once a bookmark is deleted, or names another moment, its position stands for the one that was picked.
+    if (shown?.bookmark === point && (found.error ? found.error.status === 404 : found.time !== shown.time)) return ask(shown.point);
+    // That `latest` was held back is not said again for its time.
+    if (found.warnings) found.warnings = [...new Set([...(shown?.warnings ?? []).filter((text) => text.startsWith(`${name}@latest `)), ...found.warnings])];
     // A bookmark's name can be given to another moment, and its time may be one that the clocks cannot place.
     const fixed = found.error ? point : isBookmark(point) ? `position:${found.position}` : found.time;
     const verdict = found.error?.message ?? JSON.stringify(found);
     if (verdict !== shown?.verdict) answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, fixed, session)));
-    shown = { point: fixed, verdict, warnings: found.warnings, at: Date.now() };
+    shown = { point: fixed, bookmark: !found.error && isBookmark(point) ? point : null, time: found.time, verdict, warnings: found.warnings, at: Date.now() };
     stepFrom = Date.parse(found.time ?? (point.includes(":") ? point : ""));
     steps.hidden = Number.isNaN(stepFrom);
     // So the moment outlasts a reload and a new login.
-    history.replaceState(null, "", `#/group/${encodeURIComponent(name)}/${encodeURIComponent(shown.point)}`);
+    history.replaceState(null, "", `#/group/${encodeURIComponent(name)}/${encodeURIComponent(shown.bookmark ?? shown.point)}`);
     onPicked(found.time);
   }
 
@@ -92,7 +94,7 @@ export function picker(name, session, onPicked) {
     verdicts ??= now; // The first are from before any answer.
     if (!shown || (now === verdicts && Date.now() - shown.at < ASK_AGAIN_MS)) return;
     [verdicts, shown.at] = [now, Date.now()];
-    ask(shown.point);
+    ask(shown.bookmark ?? shown.point);
   }
 
   const onsubmit = (event) => {
