@@ -1,6 +1,6 @@
 # One node's wrong clock hides an overdue drill
 
-**Found by** a model tester of the last fixes, twice. **State:** fixed.
+**Found by** a model tester of the last fixes, twice. **State:** [fixed in part](../../docs/known-issues.md#the-rest).
 
 A node that was two hours fast recorded a scheduled drill, and the drill's service then died. `status` did not call it overdue. By the code that lasts for those two hours, and a slow clock raises a false alert.
 

@@ -12,7 +12,7 @@ A replacement hands sockets over, but not the state of their TLS sessions. All h
 
 ## What was tried
 
-No fix has been tried.
+Only the manual's first lines were made true.
 
 ## Test
 
