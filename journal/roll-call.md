@@ -16,7 +16,7 @@ The two clusters may share nothing but the bucket. The owner may be idle, and a 
 | A question in the bucket, which the owner looks for | Built. GETs cost a tenth as much and leave nothing |
 
 In each 2 s about three nodes look, drawn by chance, so the cost does not grow with the cluster and no rack is needed. The adopter waits 7 s. With at most three nodes all look each time; with many, the chance that none does in
-three periods is about 1 in 8,000. A node answers from its last copy of the owner's record, so an outage of etcd does not silence it.
+three periods is about 1 in 8,000. That was too much for a fence that is final, so now every node looks: 6 GETs a second for twelve. A node answers from its last copy of the owner's record, so an outage of etcd does not silence it.
 
 Silence proves nothing: the owner may be cut from the store, or run 0.3.0. Eras keep such an adoption safe, as before.
 

@@ -12,7 +12,9 @@ Silence counts as the owner's death, and a fence cannot be lifted.
 
 ## What was tried
 
-No fix has been tried.
+Only some nodes looked for the question, drawn by chance, so a healthy cluster could miss it. Now every node looks.
+
+The rest has no fix that we can see. A site that is paused or cut off for the whole wait leaves the bucket just as a dead one does, and `adopt --yes` must take a dead site's bucket. So any wait leaves a longer pause. Letting the old owner lift the fence afterwards would take the bucket from an adopter that has acknowledged writes. Nobody else has checked this argument yet.
 
 ## Test
 

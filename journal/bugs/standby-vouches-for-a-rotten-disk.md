@@ -12,7 +12,7 @@ Rot leaves no trace, a pass takes days, and a failover reads nothing first, so t
 
 ## What was tried
 
-No fix has been tried.
+`recover --test` now reads the standby's disks, and a step reads what it replaces on a device. Neither helps with rot that comes later: only the splitter can check a range before its first read.
 
 ## Test
 

@@ -16,6 +16,7 @@
 #include "cli/scratch.h"
 #include "cli/stored_data.h"
 #include "history/standby/inspection.h"
+#include "history/standby/service.h"
 #include "history/standby/stored_points.h"
 #include "host/nbd/served.h"
 
@@ -28,6 +29,7 @@ constexpr size_t kGroupsAtOnce = 64;
 constexpr Duration kPause = 200ms;
 constexpr Duration kCatchUpPatience = 30s;
 constexpr Duration kCatchUpPause = 1s;
+constexpr Duration kNoPass = 100 * 365 * 24h;  // The splitter reads the disks anyway.
 constexpr Duration kSplitterPatience = 10min;
 constexpr size_t kLongestVariable = 127 * kKiB;  // The kernel runs no program with a longer one.
 
@@ -172,6 +174,7 @@ class Recovery {
       }
       member.is_chosen = !empty.empty();
     } else {
+      if (!options_.test) co_await compare_touched_disks(member);
       const standby::Finding found = folder_of(member).inspect();
       member.is_chosen = found.held || found.volumes.empty() || !is_released(member);
     }
@@ -180,6 +183,26 @@ class Recovery {
     if (member.is_chosen) co_await choose_moment(member);
     const std::vector<VolumeView> views = co_await look_up_volumes(member);
     if (member.is_chosen) co_await claim_disks(member, views, empty);
+  }
+
+  // As a standby does when it starts. What that finds is in its note.
+  Task<> compare_touched_disks(const Member& member) {
+    const standby::LocalFolder folder = folder_of(member);
+    const std::optional<standby::Held> noted = folder.noted();
+    if (!noted || folder.inspect().held || folder.is_released() || folder.has_standby() ||
+        !has_images(folder, *noted))
+      co_return;
+    LocalDisk scratch(scratch_.path() / member.planned.name);
+    const auto cache = co_await scratch.open("downloads");
+    const auto open_folder = [this](const std::string& group) {
+      return std::make_unique<standby::LocalFolder>(plan_.standby / group);
+    };
+    standby::Service service(archive_.bucket, open_folder, *cache,
+                             {.groups = {member.planned.name},
+                              .at = Resolved{noted->time},
+                              .verify_within = kNoPass,
+                              .memory = std::max(64 * kMiB, options_.reading.cache / members_.size())});
+    co_await service.catch_up();
   }
 
   // The real run would take such disks as they are, and no copy from the store can stand for that.

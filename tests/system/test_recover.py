@@ -403,15 +403,36 @@ def test_nothing_vouches_for_a_changed_disk(lab, folder):
         assert complaint in db["error"] and db["position"] is None
 
 
-def test_a_running_standby_clears_a_disk_that_was_only_touched(lab, folder):
+@pytest.mark.parametrize("runs", [False, True])
+def test_a_disk_that_was_only_touched_is_compared(lab, folder, runs):
     lab.host.stop()
     for group in ("db", "app"):
         lab.wait(group, "shipped")
     service = lab.start_varve(*standby(lab, folder, "--every=200ms"))
     wait_until(lambda: service.log.read_text().count("following") == 2, "the standby")
+    if not runs:
+        service.stop()
     (plan := write_plan(lab, folder)).write_text(plan.read_text().replace('"5s"', '"1m"'))
     os.utime(folder / "standby/db/v.img")
     assert recover(lab, plan)["passed"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")
+@pytest.mark.parametrize("fills", [False, True])
+def test_a_failover_to_a_larger_device_keeps_the_volumes_size(lab, folder, request, fills):
+    (folder / "backing").write_bytes(bytes(3 * MiB))
+    device = run("losetup", "-f", "--show", folder / "backing").stdout.strip()
+    request.addfinalizer(lambda: run("losetup", "--detach", device))
+    lab.host.stop()
+    if not fills:
+        lab.varve(*standby(lab, folder, "--once", f"--onto=db/v={device}"))
+    (plan := write_plan(lab, folder, fills)).write_text(plan.read_text().replace("db.img", device))
+    for size in (MiB, 2 * MiB):
+        end_splitter(folder, signal.SIGKILL if fills else signal.SIGTERM)
+        recover(lab, plan)
+        lab.wait("db", "filled")
+        assert (lab.restore("db@latest") / "v.img").stat().st_size == size
+        lab.varve("volume", "resize", "db/v", size + MiB)
 
 
 def test_two_groups_do_not_follow_onto_one_disk(lab, folder):

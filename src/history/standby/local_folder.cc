@@ -32,6 +32,8 @@ Finding compare_stamps(const Folder& folder, const StandbyNote& note) {
   Finding found{.held = note.whole_moment(),
                 .volumes = note.held ? note.held->volumes : Shapes(),
                 .is_pending = note.pending.has_value()};
+  if (!note.changed.empty())
+    found.why_none = folder.path_of(image_name(note.changed)) + " is not as the standby left it";
   if (!found.held || note.pending) return found;
   for (const auto& [volume, left] : note.disks) {
     const std::string path = folder.path_of(image_name(volume));
@@ -134,11 +136,17 @@ Task<> LocalFolder::remove(std::string name) {
   });
 }
 
+Bytes LocalFolder::read_note() const {
+  const Descriptor file(path_ / kStateFolder / kNoteFile, O_RDONLY);
+  return file.read(0, file.size());
+}
+
+std::optional<Held> LocalFolder::noted() const {
+  if (!has(fmt::format("{}/{}", kStateFolder, kNoteFile))) return std::nullopt;
+  return decode_note(read_note()).whole_moment();
+}
+
 Finding LocalFolder::inspect() const {
-  const auto read_note = [this] {
-    const Descriptor file(path_ / kStateFolder / kNoteFile, O_RDONLY);
-    return file.read(0, file.size());
-  };
   try {
     // A running standby replaces its note before it writes a disk.
     while (true) {

@@ -40,6 +40,9 @@ class LocalFolder : public Folder {
   // It waits for a running standby to end its step. It names no moment while one is unfinished.
   Task<Finding> inspect_at_rest(Duration patience) const;
 
+  // The moment that the note names, whatever has become of the disks.
+  std::optional<Held> noted() const;
+
   // By the step that is being prepared.
   uint64_t fetched_bytes() const;
 
@@ -51,6 +54,7 @@ class LocalFolder : public Folder {
   Task<std::optional<Held>> release();
 
  private:
+  Bytes read_note() const;
   Task<> mark(std::string name);
 
   std::filesystem::path path_;

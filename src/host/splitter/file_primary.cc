@@ -100,8 +100,17 @@ class OpenPrimary : public nbd::Source {
 
   void sync() { editor_.sync(); }
 
+  bool use_only(uint64_t size) {
+    if (!is_device_ || size > size_at_open_ || size % sector_size_ != 0) return false;
+    size_ = size;
+    is_part_ = size < size_at_open_;
+    return true;
+  }
+
   Range prepare_resize(uint64_t size) {
     const uint64_t real = real_size();
+    if (is_part_ && size_ <= size && size <= real && size % sector_size_ == 0)
+      return Range::between(size_, size);
     if (is_device_ && real != size) {
       throw Error(ErrorCode::kUsage, "{} is a block device of {} bytes: resize it first, then give that size",
                   path_, real);
@@ -164,6 +173,8 @@ class OpenPrimary : public nbd::Source {
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
   DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
+  const uint64_t size_at_open_ = real_size();
+  std::atomic<bool> is_part_ = false;
 };
 
 class ThreadedPrimary : public FilePrimary {
@@ -188,6 +199,7 @@ class ThreadedPrimary : public FilePrimary {
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
   uint64_t size() const override { return open_ ? open_->size() : 0; }
+  bool use_only(uint64_t size) override { return open_->use_only(size); }
   bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }

@@ -79,6 +79,7 @@ class OriginDisk : public Primary {
   std::string identity() const override { return disk_.identity(); }
   std::string boot() const override { return disk_.boot(); }
   uint64_t size() const override { return disk_.size(); }
+  bool use_only(uint64_t size) override { return disk_.use_only(size); }
   bool can_shrink() const override { return disk_.can_shrink(); }
   uint32_t sector_size() const override { return disk_.sector_size(); }
   Task<Traces> traces() override { return disk_.traces(); }

@@ -83,6 +83,13 @@ bool needs_resize(const Primary& disk, uint64_t size, bool may_resize) {
   return true;
 }
 
+// A device may be larger than the point. The volume does not grow, or its earlier disks would be too small.
+void fit_device(Replica& replica, uint64_t size) {
+  if (replica.primary.size() == size || !replica.primary.use_only(size)) return;
+  replica.ledger.note().is_part_of_device = true;
+  replica.ledger.resize(replica.ledger.note().size = size);
+}
+
 // Whether each volume that asked would get another moment.
 bool moves_on(const std::string& text) {
   const Point point = parse_point(text);
@@ -128,8 +135,10 @@ Task<> prepare_disk(Replica& replica, const VolumeView& view, const OriginPart& 
                 "one from their moment, {}@position:{}",
                 part.claim.from(), origin.group, part.position->value);
   }
+  if (replica.primary.size() < origin.size) fit_device(replica, origin.size);
   const bool is_resized = needs_resize(replica.primary, origin.size, !is_older);
   if (!is_older) co_await require_empty(replica, view);
+  if (!is_older) fit_device(replica, origin.size);
   if (!is_resized) co_return;
   co_await replica.origin.edit_raw(std::vector(1, Edit{make_resize(origin.size)}));
   replica.ledger.resize(replica.ledger.note().size = origin.size);
@@ -176,7 +185,9 @@ Task<std::optional<std::string>> check_from(Replica& replica, ContentCheck& cont
   // The start of a half-filled disk is likely to be right.
   const bool may_be_unfilled = co_await is_half_filled(disk);
   const uint64_t first = may_be_unfilled ? UINT64_MAX : replica.host.checked_first;
+  if (disk.size() < point.size) fit_device(replica, point.size);
   if (auto difference = co_await content.compare(view, point, first)) co_return difference;
+  fit_device(replica, point.size);
   if (point.size <= first) {
     if (const UnpinOriginRequest earlier{replica.ledger.note().origin.point};
         !earlier.origin.bookmark.empty())

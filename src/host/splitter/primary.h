@@ -34,6 +34,10 @@ class Primary {
 
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
+
+  // From now on only so much of a device is the volume. False, with no change, if it cannot be.
+  virtual bool use_only(uint64_t /*size*/) { return false; }
+
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }
   virtual Task<Traces> traces() = 0;
 

@@ -25,6 +25,11 @@ Task<> keep_for_recheck(Replica& replica, Position at, std::span<const Range> ra
 Task<> Replica::open() {
   co_await primary.wait_until_open();
   co_await ledger.load(primary.size());
+  if (const Note& noted = ledger.note(); noted.is_part_of_device) {
+    ledger.note().is_part_of_device =
+        noted.primary == primary.identity() && primary.use_only(noted.resizing_to.value_or(noted.size));
+    ledger.resize(primary.size());
+  }
   co_await origin.open();
   Note& note = ledger.note();
   // Release 0.3.0 stored only the first line of an identity.
