@@ -20,7 +20,7 @@ A check of free space alone is a race between groups. Putting the file's time ba
 
 ## Cost
 
-One more reading of the redo, and one more saving of the note, for each step. btrfs, ZFS and file systems with no `fallocate` promise no room, so there the step only checks what is free, and another writer can still take it. The step is then pending, and nothing vouches for it.
+One more reading of the redo, and one more saving of the note, for each step. btrfs and ZFS promise no room, so there the step only checks what is free, and another writer can still take it. The step is then pending, and nothing vouches for it.
 
 ## Test
 

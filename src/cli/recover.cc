@@ -261,6 +261,13 @@ class Recovery {
                                                           member.planned.disks.at(volume.name), volume.size));
       member.claimed.push_back(fmt::format("{}/{}", group, volume.name));
     }
+    // A splitter takes no `latest` that lacks saved writes, but these are in a gap, and will be in no point.
+    const auto has_gone_on = [&](const VolumeView& view) {
+      return view.state.written_at > held.time &&
+             (view.state.phase == VolumePhase::kResync || view.state.rollback);
+    };
+    if (std::ranges::any_of(views, has_gone_on))
+      member.from = fmt::format("position:{}", held.position.value);
     if (!plan_.standby.empty() && member.claimed.size() == views.size()) member.claimed = {group};
   }
 

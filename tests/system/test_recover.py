@@ -186,6 +186,18 @@ def test_a_plan_without_a_standby_fills_its_disks(lab, make_lab, folder):
     assert_protected(second)
 
 
+def test_a_plan_fills_its_disks_after_a_loss_in_a_gap(lab, folder):
+    lab.host.stop()
+    lab.primary("db/v").write_bytes(os.urandom(16 * MiB))
+    places = ("--config", lab.host_config, "--state", folder / "gap", "--listen", f"unix:{lab.sockets}/gap")
+    slowly = ("--copy-rate=10KB/s", "--supersede=2200-01-01T00:00:00Z")
+    with lab.start_varve("protect", *places, *slowly, f"db/v={lab.primary('db/v')}") as host:
+        wait_until(lambda: "serving" in host.log.read_text(), "the splitter")
+        run("qemu-io", "-f", "raw", f"nbd+unix:///db/v?socket={lab.sockets}/gap", "-c", "write 0 4k")
+    assert recover(lab, write_plan(lab, folder, fills=True))["passed"]
+    assert_protected(lab)
+
+
 def states(lab, folder):
     return {each["state"] for each in lab.json(*standby(lab, folder, "--status"))["groups"]}
 

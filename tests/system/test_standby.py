@@ -255,12 +255,17 @@ def test_once_mends_a_file_that_has_rotted_and_says_when_it_verified(lab):
 def test_trouble_with_one_onto_stops_no_other_group(lab, folder):
     for group in ("g", "h"):
         lab.create_group(group)
-    host, leaving = lab.protect("g/v", "h/v", size=MiB), lab.protect("g/w", size=MiB)
+    host = lab.protect("g/v", "h/v", size=MiB)
+    lab.bookmark("g", "early")
+    leaving = lab.protect("g/w", size=MiB)
     (disk := folder / "disk").touch()
     standby = words(lab, "--all", "--once", f"--onto=g/w={disk}")
     for group in ("g", "h"):
         lab.wait(group, "shipped")
     lab.varve(*standby)
+    once(lab, "--at=early")
+    lab.varve(*standby)
+    assert (lab.dir / "standby/g/w.img").samefile(disk)
     leaving.stop()
     lab.varve("volume", "retire", "g/w", "--yes")
     lab.wait("g", "shipped")

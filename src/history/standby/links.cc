@@ -1,5 +1,7 @@
 #include "history/standby/links.h"
 
+#include <spdlog/spdlog.h>
+
 #include "history/standby/folder.h"
 
 namespace varve::standby {
@@ -29,7 +31,20 @@ void link_disk(const fs::path& folder, const std::string& volume, const fs::path
   std::error_code error;
   if (fs::read_symlink(link, error) == disk) return;
   const std::optional<fs::path> image = find_image_of(disk, folder.parent_path());
-  if (image && (image == link || image->native().starts_with((folder / volume).native() + ".at-"))) return;
+  if (image == link) return;
+  if (image && image->native().starts_with((folder / volume).native() + ".at-")) {
+    if (!newest.find_volume(volume)) return;
+    if (newest.retired.contains(volume) || fs::exists(fs::symlink_status(link, error))) {
+      spdlog::warn(
+          "{0}/{1} is not kept on {2}, which is the retired image {3}. To use that disk again, remove both "
+          "{3} and {4}",
+          group, volume, disk.string(), image->string(), link.string());
+      return;
+    }
+    fs::rename(*image, link, error);  // The standby only went to a point from before the volume.
+    if (error) throw Error(ErrorCode::kFailed, "cannot rename {}: {}", image->string(), error.message());
+    return;
+  }
   if (!newest.find_volume(volume) && !newest.retired.contains(volume))
     throw Error(ErrorCode::kNotFound, "the store's {} has no volume {}", group, volume);
   if (!fs::exists(disk, error)) throw Error(ErrorCode::kUsage, "{} does not exist", disk.string());

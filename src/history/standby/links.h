@@ -8,7 +8,7 @@
 namespace varve::standby {
 
 // `folder` is DIR/GROUP, and `disk` is absolute. The option may stay on a service's command line for good, so
-// it does nothing for a disk that the volume has or had.
+// a disk that the volume has, or had until it was retired, is no error.
 void link_disk(const std::filesystem::path& folder, const std::string& volume,
                const std::filesystem::path& disk, const GroupState& newest);
 

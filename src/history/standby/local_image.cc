@@ -44,12 +44,20 @@ void allocate_by_writing(const Image& image, Range range) {
   }
 }
 
-// False if the file system does not promise the room.
-bool allocate(const Descriptor& file, std::span<const Range> ranges) {
-  constexpr int64_t kZfs = 0x2fc12fc1;
+struct statfs file_system_of(const Descriptor& file) {
   struct statfs facts{};
-  if (::fstatfs(file.number(), &facts) != 0 || facts.f_type == BTRFS_SUPER_MAGIC || facts.f_type == kZfs)
-    return false;
+  if (::fstatfs(file.number(), &facts) != 0) throw_errno("cannot look at " + file.path().string());
+  return facts;
+}
+
+bool never_overwrites(const struct statfs& facts) {
+  constexpr int64_t kZfs = 0x2fc12fc1;
+  return facts.f_type == BTRFS_SUPER_MAGIC || facts.f_type == kZfs;
+}
+
+// False if the file system has no such call.
+bool allocate(const Descriptor& file, std::span<const Range> ranges) {
+  const struct statfs facts = file_system_of(file);
   const int mode = FALLOC_FL_KEEP_SIZE | (facts.f_type == XFS_SUPER_MAGIC ? FALLOC_FL_UNSHARE_RANGE : 0);
   return std::ranges::all_of(ranges, [&](Range range) {
     if (::fallocate(file.number(), mode, static_cast<off_t>(range.offset),
@@ -112,14 +120,14 @@ class LocalImage : public StandbyDisk {
   }
 
   Task<bool> reserve(std::vector<Range> ranges) override {
-    if (!is_device())
-      return run([ranges = std::move(ranges)](Image& image) { return allocate(image.file(), ranges); });
     std::vector<Range> readable;
     for (const Range& range : ranges) std::ranges::copy(readable_in(range), std::back_inserter(readable));
     return run([readable](Image& image) {
+      if (!image.is_device() && never_overwrites(file_system_of(image.file()))) return false;
+      if (!image.is_device() && allocate(image.file(), readable)) return true;
       for (const Range& range : readable) allocate_by_writing(image, range);
       sync_all(image.file(), "the step is not begun, as it cannot have its room on");
-      return true;
+      return readable.empty() || readable.back().end() <= image.file().size();
     });
   }
   Task<> unreserve() override {
@@ -129,10 +137,9 @@ class LocalImage : public StandbyDisk {
   }
   Task<uint64_t> free_room() override {
     return run([](Image& image) {
-      struct statfs facts{};
-      if (::fstatfs(image.file().number(), &facts) != 0)
-        throw_errno("cannot look at " + image.path().string());
-      return uint64_t{facts.f_bavail} * facts.f_bsize;
+      const struct statfs facts = file_system_of(image.file());
+      return facts.f_blocks == 0 ? UINT64_MAX
+                                 : uint64_t{facts.f_bavail} * facts.f_bsize;  // Some report no size.
     });
   }
 
