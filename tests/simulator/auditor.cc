@@ -460,6 +460,16 @@ Window Auditor::allow_for_flight(Window window, Timestamp label) const {
   return {window.from, std::max(window.to, forbidden - 1ns)};
 }
 
+// Whether its first copy was under way is known once the cluster has been audited. It is judged again then.
+bool Auditor::is_rightly_left_out(const Restored& restored, const std::string& volume) const {
+  const auto said = uncopied_.find(&restored - restored_.data());
+  if (said == uncopied_.end() || !said->second.contains(volume) || restored.images.contains(volume))
+    return false;
+  return final_.position == Position{} || std::ranges::any_of(final_.copying, [&](const FirstCopy& copy) {
+           return copy.volume == volume && copy.when.contains(restored.label);
+         });
+}
+
 void Auditor::judge() const {
   std::map<Timestamp, const Restored*> by_label;
   for (const Restored& restored : restored_) {
@@ -487,6 +497,7 @@ void Auditor::judge() const {
     Windows fitting = {may_part && is_placed ? allow_for_flight(labelled, restored.label) : Window{}};
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
+      if (is_rightly_left_out(restored, volume->plan.name)) continue;
       const Windows windows = when_it_was_so(*volume, restored.images);
       facts += fmt::format("; {} was so {}", volume->plan.name, describe(windows));
       if (is_bypassed || (may_lack && may_lack_writes_of(*volume))) {

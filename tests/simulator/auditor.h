@@ -24,8 +24,9 @@ class Auditor {
 
   Task<bool> wait_until_shipped(Duration patience);
 
-  // What a standby's disks hold is judged as a restore of that moment.
-  void add_standby(Timestamp label, Images images, bool is_unproven) {
+  // What a standby's disks hold is judged as a restore of that moment, but for the volumes that it says were
+  // `uncopied`.
+  void add_standby(Timestamp label, Images images, bool is_unproven, std::set<std::string> uncopied) {
     restored_.push_back({{"the standby's moment", Latest{}},
                          true,
                          label,
@@ -33,6 +34,7 @@ class Auditor {
                          world_.true_time(),
                          std::move(images),
                          is_unproven});
+    uncopied_[restored_.size() - 1] = std::move(uncopied);
   }
 
   // Compares every restore with what the applications did.
@@ -81,6 +83,8 @@ class Auditor {
   bool may_fall_to_a_bypass(Timestamp label) const;
   void date_by_last_word(Target& target, const RestoredPoint& point) const;
 
+  bool is_rightly_left_out(const Restored& restored, const std::string& volume) const;
+
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;
   bool may_seem_to_lack_writes(Timestamp label) const;
@@ -97,6 +101,7 @@ class Auditor {
   std::vector<Target> bookmarks_;
   std::map<std::string, Timestamp> bookmark_labels_;
   std::vector<Restored> restored_;
+  std::map<size_t, std::set<std::string>> uncopied_;  // By the place in `restored_`.
   Windows found_wrong_;  // When `verify` found a difference that a blackout had made.
   GroupState final_;
   std::set<size_t> given_up_;  // Hosts.

@@ -8,6 +8,28 @@ namespace {
 constexpr size_t kMemory = 8 * kMiB;
 constexpr uint8_t kJunk = 0xdd;
 
+Task<Images> read_images(SimFolder& folder, std::string group, standby::Held held) {
+  Images images;
+  for (const auto& [id, volume] : held.volumes) {
+    const Bytes content = co_await folder.content(standby::image_name(volume.name));
+    require(content.size() == volume.size || folder.is_device(standby::image_name(volume.name)),
+            "the standby's {}/{} has the wrong size", group, volume.name);
+    images[volume.name].assign(content.data(), content.data() + volume.size);
+  }
+  co_return images;
+}
+
+std::set<std::string> said_to_be_uncopied(const standby::Held& held) {
+  constexpr std::string_view kWords = " lacks the volume ";
+  std::set<std::string> volumes;
+  for (const std::string& warning : held.warnings) {
+    const size_t at = warning.find(kWords);
+    if (at != std::string::npos)
+      volumes.insert(warning.substr(0, warning.find(',', at)).substr(at + kWords.size()));
+  }
+  return volumes;
+}
+
 }  // namespace
 
 SimFolder& StandbyMachine::folder_of(const std::string& group) {
@@ -84,15 +106,9 @@ Task<std::optional<standby::Held>> StandbyMachine::audit(const std::string& grou
   SimFolder& folder = folder_of(group);
   const std::optional<standby::Held> held = co_await folder.finish();
   if (!held) co_return held;
-  Images images;
-  for (const auto& [id, volume] : held->volumes) {
-    const Bytes content = co_await folder.content(standby::image_name(volume.name));
-    require(content.size() == volume.size || folder.is_device(standby::image_name(volume.name)),
-            "the standby's {}/{} has the wrong size", group, volume.name);
-    images[volume.name].assign(content.data(), content.data() + volume.size);
-  }
+  Images images = co_await read_images(folder, group, *held);
   spdlog::info("the standby holds {} as of {}", group, clock_text(held->time));
-  auditor.add_standby(held->time, std::move(images), held->is_unproven);
+  auditor.add_standby(held->time, std::move(images), held->is_unproven, said_to_be_uncopied(*held));
   co_return held;
 }
 
@@ -121,8 +137,14 @@ Task<> StandbyMachine::catch_up(std::deque<Auditor>& auditors) {
     const auto held = co_await audit(group, auditors[index]);
     const auto latest = co_await estate_.attempt(restore_point(estate_, group, Latest{}, true));
     const std::optional<Error>& trouble = results[group].trouble;
-    require(!latest || (held && held->time == latest->label), "the standby does not reach {}@latest: {}",
-            group, trouble ? trouble->what() : "it sees no trouble");
+    bool has_reached = !latest || (held && held->time == latest->label);
+    // It does not go back to an earlier time of the same bytes, or wait for an added volume's first copy.
+    if (latest && held && held->time > latest->label) {
+      const Images images = co_await read_images(folder_of(group), group, *held);
+      has_reached = !trouble && (images == latest->images || !said_to_be_uncopied(*held).empty());
+    }
+    require(has_reached, "the standby does not reach {}@latest: {}", group,
+            trouble ? trouble->what() : "it sees no trouble");
   }
 }
 
