@@ -264,7 +264,7 @@ class Recovery {
     // A splitter takes no `latest` that lacks saved writes, but these are in a gap, and will be in no point.
     const auto has_gone_on = [&](const VolumeView& view) {
       return view.state.written_at > held.time &&
-             (view.state.phase == VolumePhase::kResync || view.state.rollback);
+             (view.state.phase == VolumePhase::kResync || view.state.rollback || view.awaits_disks);
     };
     if (std::ranges::any_of(views, has_gone_on))
       member.from = fmt::format("position:{}", held.position.value);

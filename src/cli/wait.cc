@@ -61,12 +61,18 @@ Task<std::optional<std::string>> find_missing_volume(ClusterClient& cluster, std
   co_return std::nullopt;
 }
 
-Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& group, Instant deadline) {
+// A rollback that was cut short waits for the disks to be checked, so that wait `ignores_rollback`, and gets
+// no time.
+Task<std::optional<Timestamp>> wait_until_protected(ClusterClient& cluster, const std::string& group,
+                                                    Instant deadline, bool ignores_rollback) {
   std::optional<Timestamp> asked;
   for (Duration pause = 10ms;; pause = std::min<Duration>(pause * 3 / 2, 250ms)) {
     const LogStatus status =
         co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
     const GroupState& state = status.state;
+    const auto is_copied = [](const auto& entry) { return entry.second.phase == VolumePhase::kProtected; };
+    if (ignores_rollback && state.is_rolling_back() && std::ranges::all_of(state.volumes, is_copied))
+      co_return std::nullopt;
     asked = asked.value_or(state.time);
     const Timestamp moment = first_whole_moment(state, *asked);
     std::optional<std::string> missing;
@@ -143,10 +149,11 @@ Task<> run(Invocation& invocation, const Options& options) {
     throw Error(ErrorCode::kUsage, "say what to wait for: --protected or --shipped");
   }
   const Instant deadline = now() + std::min<Duration>(options.timeout, std::chrono::years(1));
-  Timestamp time;
+  std::optional<Timestamp> time;
   if (options.until_whole) co_await wait_until_whole(invocation.cluster(), options.group, deadline);
   if (options.until_protected || options.until_whole)
-    time = co_await wait_until_protected(invocation.cluster(), options.group, deadline);
+    time = co_await wait_until_protected(invocation.cluster(), options.group, deadline,
+                                         !options.until_protected);
   if (options.until_whole) {
     // Only now has every splitter been heard, so a fill or a check may have begun since the first look.
     co_await wait_until_whole(invocation.cluster(), options.group, deadline);
@@ -154,9 +161,16 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
   if (options.until_shipped)
     time = co_await wait_until_restorable(invocation.cluster(), options.group, deadline);
+  if (!time) {
+    invocation.print(
+        {{"group", options.group}, {"state", "checked"}, {"time", nullptr}},
+        fmt::format("The disks of {} are checked, but it is not protected until its rollback has ended.",
+                    options.group));
+    co_return;
+  }
   const std::string_view state = options.until_shipped ? "shipped" : "protected";
-  invocation.print({{"group", options.group}, {"state", state}, {"time", format_time(time)}},
-                   fmt::format("{} is {} as of {}.", options.group, state, format_time(time)));
+  invocation.print({{"group", options.group}, {"state", state}, {"time", format_time(*time)}},
+                   fmt::format("{} is {} as of {}.", options.group, state, format_time(*time)));
 }
 
 const Registration kWait([](CLI::App& varve) {

@@ -39,6 +39,7 @@ class Site:
         resume = ()
         for command in re.findall(r"^  varve (rollback .*)", said, re.M):
             assert command in self.recover(lab, expect=1)["error"]
+            lab.wait("rolling", "checked")
             lab.varve(*command.split(), "--yes")
             resume = ("--resume", "rolling")
         assert [each["result"] for each in self.recover(lab, *resume)["groups"]] == ["up"] * len(GROUPS)
