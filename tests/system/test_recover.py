@@ -106,7 +106,7 @@ def test_a_test_changes_neither_production_nor_the_standby(lab, folder):
     (folder / "sick-db").touch()
     (folder / "order").unlink()
     interrupted = lab.start_varve("recover", plan, "--test", "--report", folder / "cut")
-    wait_until((folder / "order").exists, "its start")
+    wait_until(lambda: (folder / "order").exists() and (folder / "order").read_text(), "its start")
     assert interrupted.stop() == 1
     assert results(json.loads((folder / "cut/report.json").read_text())) == ["failed", "not started"]
     assert (folder / "order").read_text() == "start db\nstop db\n"
