@@ -272,8 +272,14 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   if (label > final_.time) co_return;
   const bool in_gap = is_inside(final_.gaps_and_withheld(), label);
   const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
-  const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
-                           std::ranges::find(restored_, label, &Restored::label) != restored_.end();
+  const auto was_it = [&](const Restored& restored) {
+    const auto is_left_out = [&](const Application* volume) {
+      return is_rightly_left_out(restored, volume->plan.name);
+    };
+    return restored.label == label && (in_gap || std::ranges::none_of(volumes_, is_left_out));
+  };
+  const bool was_a_point =
+      std::holds_alternative<std::string>(target.point) || std::ranges::any_of(restored_, was_it);
   require(!was_a_point || !(in_gap || too_early) || may_lack_writes(at(label).window) ||
               may_be_taken_back(label) || (in_gap && may_seem_to_lack_writes(label)),
           "{}@{} was a point, and is none any more", group_.name, target.name);
