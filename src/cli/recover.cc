@@ -132,7 +132,13 @@ class Recovery {
     Catalogue newest = co_await find_catalogue(archive_.bucket, member.planned.name);
     member.points =
         std::make_unique<standby::StoredPoints>(archive_, std::move(newest), options_.reading.given_up);
-    member.moment = co_await open_moment(member.points->source(), point, {});
+    if (member.planned.accepts_unproven) member.points->source().accept_unproven();
+    try {
+      member.moment = co_await open_moment(member.points->source(), point, {});
+    } catch (const Error& error) {
+      if (std::string_view(error.what()).find("--unproven") == std::string_view::npos) throw;
+      throw Error(error.code(), "{}\nIn a plan, that option is the group's `unproven = true`", error.what());
+    }
     member.outcome.held = member.points->describe(*member.moment, point);
   }
 
@@ -304,6 +310,9 @@ class Recovery {
         holder, member.planned.name, held.position.value, format_time(held.time), wanted.value);
   }
 
+  // The splitter has one such option for all of its points, which must then be fixed.
+  bool accepts_unproven() const { return std::ranges::any_of(plan_.groups, &PlannedGroup::accepts_unproven); }
+
   // A state directory uses each --from once, so every run must give the same one. The splitter waits for it
   // to be shipped.
   static void fill_from_latest(Member& member, Mark latest) {
@@ -335,9 +344,10 @@ class Recovery {
     const Mark latest = co_await ask_for_latest(invocation_.cluster(), group, stored.volumes);
     if (plan_.standby.empty() && stored.position <= latest.position) {
       fill_from_latest(member, latest);
+      if (accepts_unproven()) member.from = fmt::format("position:{}", latest.position.value);
     } else if (stored.position < latest.position) {
       co_return describe_lag("bucket", member, stored, latest.position);
-    } else if (stored.position > latest.position && options_.reading.given_up.empty()) {
+    } else if (stored.position > latest.position) {
       co_return fmt::format(
           "the bucket holds {0}@position:{1}, and the cluster's latest is position:{2}. Give that group the "
           "`point` that you want",
@@ -415,6 +425,7 @@ class Recovery {
         volumes.push_back(fmt::format("{}/{}={}", member.planned.name, volume, disk.string()));
     }
     if (plan_.standby.empty() && !options.empty()) options.emplace_back("--fill");
+    if (accepts_unproven() && !options.empty()) options.emplace_back("--unproven");
     std::vector<std::string> words{"/bin/sh", "-ec", plan_.protect, "sh"};
     ChildOptions how{{{"VARVE_SOCKET", socket_}, {"VARVE_CONFIG", config_}}, report_.folder / "protect.log"};
     for (const auto& [name, more] :
@@ -614,7 +625,7 @@ const Registration kRecover([](CLI::App& varve) {
       ->type_name("DIR");
   command
       .add_option("--give-up", options.reading.given_up,
-                  "Accept the moments that wait for this lost host, with a warning; may be repeated")
+                  "Take this host as given up. Its doubtful moments still need a plan's `unproven`")
       ->type_name("HOST")
       ->allow_extra_args(false);
   add_size(command, "--cache", options.reading.cache, "Memory for what has been fetched");

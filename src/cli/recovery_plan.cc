@@ -33,12 +33,19 @@ class PlanReader : TomlReader {
   }
 
   PlannedGroup read_group(const toml::table& table) {
-    allow_only(table, {"name", "point", "disks", "start", "health", "stop", "timeout"});
+    allow_only(table, {"name", "point", "unproven", "disks", "start", "health", "stop", "timeout"});
     PlannedGroup group{text(table, "name").value_or("")};
     check_name("group", group.name);
     if (std::ranges::count(plan_.groups, group.name, &PlannedGroup::name) > 0)
       throw Error(ErrorCode::kUsage, "{} is listed twice", group.name);
     if (const auto point = text(table, "point")) group.point = parse_point(*point);
+    if (const toml::node* unproven = table.get("unproven")) {
+      look_at(*unproven);
+      if (!unproven->is_boolean()) throw Error(ErrorCode::kUsage, "\"unproven\" is true or false");
+      group.accepts_unproven = unproven->value_or(false);
+      if (group.accepts_unproven && !is_fixed(group.point.value_or(Latest{})))
+        throw Error(ErrorCode::kUsage, "\"unproven\" needs a point that is a time, a bookmark or a position");
+    }
     if (const auto timeout = text(table, "timeout")) group.timeout = parse_duration(*timeout);
     group.start = text(table, "start").value_or("");
     group.health = text(table, "health").value_or("");

@@ -12,6 +12,7 @@ struct PlannedGroup {
   std::string start;  // These three are for a shell, and may be empty.
   std::string health;
   std::string stop;
+  bool accepts_unproven = false;  // As in ReadingOptions.
   Duration timeout = 5min;
 };
 

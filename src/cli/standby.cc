@@ -135,6 +135,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (options.once) settings.verify_within = 0s;
   if (!options.verify_within.empty()) settings.verify_within = parse_duration(options.verify_within);
   if (!options.at.empty()) settings.at = parse_point(options.at);
+  if (settings.accepts_unproven) require_fixed_for_unproven(settings.at.value_or(Latest{}));
 
   std::map<std::string, VolumePaths> onto = parse_onto(options);
   const Bucket bucket = invocation.open_kit(options.reading.kit);
@@ -209,6 +210,7 @@ const Registration kStandby([](CLI::App& varve) {
       ->type_name("POINT")
       ->needs(once)
       ->excludes(delay);
+  add_unproven_option(command, options.service.accepts_unproven)->needs("--at");
   command.add_flag("--drop-differences", options.service.drops_differences,
                    "Overwrite disks that hold something else, without saving what differs");
   command

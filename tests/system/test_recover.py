@@ -482,6 +482,7 @@ def test_the_manuals_plan_brings_postgresql_up(lab, folder):
             'kit = "k"\n[[group]]\nname = "g"\nhelth = "x"',
             ':4: "helth" does not belong here; did you mean health',
         ),
+        ('kit = "k"\n[[group]]\nname = "g"\nunproven = true', ':4: "unproven" needs a point'),
         ('kit = "k"\n[[group]]\nname = "g"\ntimeout = 5', ':4: "timeout" needs some text'),
         ('kit = "k"\nstandby = "s"\n[[group]]\nname = "g"\n[[group]]\nname = "g"', ":6: g is listed twice"),
     ],

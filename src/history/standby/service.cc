@@ -173,12 +173,14 @@ class Service::Follower {
                 "the bucket is being adopted. If that was cut short, run `varve adopt` again");
   }
 
-  // The disks may be the only copy of their moment, so nothing but an operator or a gap takes them back.
+  // The disks may be the only copy of their moment, so nothing but an operator takes them back, or the
+  // finding that it is not exact.
   Task<Timestamp> no_earlier_than_held(Timestamp time, const Catalogue& catalogue) const {
     const std::optional<Held> held = note_->held;
     if (options_.at || !held || time >= held->time || is_lost(*held, catalogue.state)) co_return time;
-    if ((co_await load_retention(service_.bucket_, catalogue.timeline)).keeps(held->time))
-      co_return held->time;
+    const std::optional<Timestamp> exact = point_at_or_before(held->time, exact_view(catalogue.state), {});
+    const Retention kept = co_await load_retention(service_.bucket_, catalogue.timeline);
+    if (exact && kept.keeps(*exact) && kept.keeps(held->time)) co_return *exact;
     throw Error(
         ErrorCode::kNotRetained,
         "its disks stay at {}, which has expired in the bucket, since no later point is due yet. Check the "
@@ -189,6 +191,7 @@ class Service::Follower {
   Task<> advance(Catalogue newest) {
     const std::shared_ptr<Archive> archive = service_.archive();
     StoredPoints points(*archive, std::move(newest), options_.given_up);
+    if (options_.accepts_unproven) points.source().accept_unproven();
     const auto catalogue = co_await points.source().catalogue();
     options_.set_up_folder(*catalogue);
     is_empty_ = catalogue->state.last_volume == VolumeId{} && !folder_->is_begun();

@@ -16,6 +16,7 @@ struct Options {
   std::optional<Point> at;           // In place of the newest.
   Duration every = 5s;               // Between two looks at a group.
   Duration verify_within = 7 * 24h;  // No byte of the disks goes unread for longer.
+  bool accepts_unproven = false;     // For `at`, as Source::accept_unproven().
   std::vector<std::string> given_up;
   uint64_t memory = kGiB;
   uint64_t disk_cache = 0;
