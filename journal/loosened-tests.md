@@ -385,3 +385,44 @@ That reader then changed two of the simulator's judges, and nobody else has read
 | --- | --- | --- |
 | 3413 of `3c9451b1` | That the label of the last audit never expires. It meant `latest`, but a standby had stopped at that very label | The same, until a later moment has been restored. `latest` is never excused |
 | 3574 and 6905 of it, and 12671 of `bb838dac` | That a moment which another program's write takes back had itself been sampled as unproven while its host was down, or followed one that had | That it lies in a stretch that was called unproven up to that downtime, by a restore or by the log just before the meddling. It must never have been served as exact. All three checks for lost points use this |
+
+## Changes after 0.4.0
+
+A model that had written none of them read every change to a test, a judge or a planted bug since `aa796c99`. It built nothing, and ran no seed, unit test or planted bug.
+No seed was changed. It found no change that lets wrong bytes pass for exact. But several let a needless refusal pass, so **no judge shows yet that refusals are rare**.
+
+It compared each case in `tests/known_issues` with its tester's original, by syntax tree. They differ only in imports, and in two lambdas that became functions.
+
+### Weaker, and still open
+
+| Change | What it no longer catches |
+| --- | --- |
+| The simulator takes the answer of `wait --shipped` for the shipped time, once any node has stopped or a host was given up | An answer that is too early. The excuse lasts for the rest of the run, and a node's stop gives it to every group |
+| Its restorer asks again with `--unproven`. A new check wants a cause for each lasting doubt | Any node's stop at any time counts as a cause, though one such fault must leave no saved write without an exact point. A `gap` group needs no cause |
+| It accepts the refusal of an unconfirmed time | It takes the product's word, and asks for no fault. A log that confirmed no time would pass this check |
+| `lab/promises` accepts a refusal inside a listed doubt, or of an unconfirmed time | A doubt of any length need only touch a fault, and killing everything counts. Any kind of fault excuses a time within 2 s. Nor is a refused moment tried with `--unproven`, so its bytes go unjudged |
+| The unit tests' `Estate::restore` asks again with `--unproven` | It compares bytes as before, and a doubt cannot pass for a gap. But a test that a moment restores now passes where a user is refused. Only the other readers, such as `unproven.h`, tell the two apart |
+| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` | The old test forbade ever calling that moment exact. Now it is exact until it is lost, and its bytes are compared. But the refusal is asked for only after a new wait of a minute |
+| `Doubt.ASplitterThatCannotKnowItsLastWrite...` takes its time while the nodes are down | It asks nothing of the old time, between their start and the host's |
+
+### Accepted
+
+| Change | Why |
+| --- | --- |
+| A standstill may refuse times from before its node was slowed ([seed 705187](failing-seeds.md)) | It excuses only refusals of times, in the groups that this node leads. It is wider than needed, by up to a slow spell, since it never asks whether the node did read a clock |
+| `Doubt`, `Withheld`, `Bypass`, `Salvage`, and the system tests of doubts, giving up, trials, disputes and bypasses | They asserted a warning. They now ask for the refusal, and for the same bytes on request |
+| Two `KnownIssue` tests became ordinary ones | They now must pass. That of a blackout also demands a refusal where nothing was lost, since Varve cannot tell |
+| The simulator's moments in a bypass | Stricter: none is served unasked. One that is asked for need only be a prefix of the log |
+| A silent host's `latest` may be dated earlier | Each volume must still have every write that was saved before the request, or before a bypass |
+| The mover accepts the origin's byte at a flaw that nobody read. `Origin` tests read the flaw first | Such a moment is what the application saw. The final audit still forbids it, unless the check lost its map. These tests rely on an open bug: an unchecked range is served |
+| `Origin.ACheckThatNeverEndedProvesNothing` wants a doubt, not a gap | Only a byte that differs may fail a check. The moment is refused either way |
+| `test_volumes_that_fill_from_their_own_latest...` | It took a `latest` that lacked saved writes. It now asserts the refusal, and gives the position that this names |
+| `Moment.JustBeforeEveryNodeLostPower...` names its moment without a clock | That time is now refused. The bytes are compared as before |
+| `Leaderless` has the warning's new words | It still asserts that a moment in a gap is served if all who could know are down. That gap is another program's write |
+| The mirror's moves succeed with consent | The refusal was the bug. Every mirrored point must still restore, and a move without consent must fail |
+| A resumed recovery starts its application once. Reloads do not outlast a cancel. A revoked node needs `--trust-again` | Each asserted a bug, and the opposite is now asserted |
+| `Standby.MovesOnlyTheChangesAndReadsNoDisk` | Stricter for the images, of which it allows no read. Reads of the redo have no bound any more |
+| A standby's wrong `--onto` runs with `--once` | One group's trouble must not end a service. The error is the same |
+| The upgrade's tests start from 0.4.0, but three from 0.3.0 | Those need states that only 0.3.0 makes. No test upgrades a fill that 0.4.0 began |
+| Four planted bugs follow their code | Each plants the same mistake, by reading. `believe-a-claim` now skips the comparison, where it ignored the result |
+| `AsIfRelayed` keeps an error's code; the stand-ins for MinIO, etcd and a standby's disk; the upgrade's witness; the protocol's number | Set-up only, or harsher |
