@@ -443,7 +443,7 @@ Windows Auditor::prefixes_of(const Application& volume, const Restored& restored
 // A `latest` that is held back is still the newest point that there is.
 void Auditor::require_no_later_point(const Restored& restored, const std::string& what) const {
   for (const Restored& other : restored_) {
-    if (other.ended > restored.began || other.label <= restored.label ||
+    if (other.is_unproven || other.ended > restored.began || other.label <= restored.label ||
         (restored.from_store && !other.from_store))
       continue;
     const Target later = at(other.label);

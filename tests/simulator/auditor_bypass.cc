@@ -12,8 +12,7 @@ bool Auditor::may_fall_to_a_bypass(Timestamp label) const {
 
 // The label says when the host was last heard. Only a bypass can have acknowledged a write since.
 void Auditor::date_by_last_word(Target& target, const RestoredPoint& point) const {
-  if (!std::holds_alternative<Latest>(target.point) || point.caveats.is_held_back || !point.has_silent_host)
-    return;
+  if (!std::holds_alternative<Latest>(target.point) || !point.has_silent_host) return;
   target.saved_by = target.window.from;
   for (const Excuses::Bypass& bypass : estate_.excuses.bypasses) {
     if (bypass.group == group_.name && bypass.ended > point.label)
