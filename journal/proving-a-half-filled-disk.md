@@ -16,6 +16,9 @@ and they have exemptions. Two of these let a fill overwrite an operator's data.
 
 A file's holes make that test cheap. A device would have to be read whole at each restart, at 17 minutes a TB. So only its marks are read then, and each range just before it is filled.
 
+At first the fill's last step, which replaces the marks, was noted as begun like any other. Seed 111 of `OriginSlips` cut the power there, and gave the device other data. No mark was left to test, and the
+fill overwrote five sectors. So that step notes the checksum of what it will write, and each place must hold that or its mark.
+
 ## What it costs
 
 The first write to a pending range waits for two syncs of the map, where it waited for one. A device's fill that has been restarted reads what it writes. Neither was measured.

@@ -1,19 +1,19 @@
-# A fill whose map has rotted overwrites an acknowledged write
+# A fill overwrote an acknowledged write
 
-**Found by** the model that built fills, [by reading](../first-write.md#what-is-left). **State:** open.
+Admitted in this journal, and then shown by a model tester.
 
 ## How it showed
 
-A splitter is killed just after a write to a half-filled disk, and the last entry of the fill's map rots. That looks like an entry which a power cut tore, so the fill goes on, and puts the old point's bytes over the acknowledged write on the live disk.
+A splitter was killed just after a write to a half-filled disk, and the last entry of the map rotted. The fill put the old bytes back.
 
 ## Cause
 
-A rotten last entry looks like one that a power cut tore, whose write was never acknowledged. The note tells them apart only if it is newer.
+A rotten last entry looks like one that a power cut tore, and the note was too old to show that the map had gone back.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The tally is written before each answer, and has a page of the last write. If the map calls such a page pending, it has lost its end, and the disk is refused. Writing each entry twice would not help, since both copies share a sector.
 
-## Test
+## Test and cost
 
-`tests/known_issues/loss/fill-overwrites-an-acknowledged-write.py` is expected to fail.
+`HalfFilled.AMapWhoseLastEntryHasRottedUndoesNoAcknowledgedWrite`. The tally is synced within 200 ms. So a power cut in that time, with rot in that very entry, still goes unseen.

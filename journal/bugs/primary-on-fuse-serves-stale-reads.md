@@ -16,4 +16,4 @@ Writes go around the cache only on ext4, XFS and btrfs. On any other file system
 
 ## Test and cost
 
-`test_a_primary_on_fuse_gives_every_acknowledged_write`. On other file systems a volume makes one batch of writes at a time.
+`test_a_primary_on_fuse_gives_every_acknowledged_write`. The race did not show with 0.4.0 on the loaded machine where this was fixed, so the test also asserts that no direct write is made. On other file systems a volume makes one batch of writes at a time.

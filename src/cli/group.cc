@@ -72,6 +72,19 @@ Task<> set(Invocation& invocation, const Options& options) {
   invocation.print(is_one ? result[0] : result, fmt::to_string(fmt::join(lines, "\n")));
 }
 
+// Its history is all that could finish the rollback, or undo it.
+void require_no_rollback(const GroupReport& group) {
+  if (!group.log) return;
+  for (const auto& [id, volume] : group.state().volumes) {
+    if (!volume.rollback || volume.rollback->is_done) continue;
+    throw Error(
+        ErrorCode::kFailed,
+        "{0} is not deleted, since the primary of {1} is half rolled back. Run `varve wait {0} --protected` "
+        "first, or stop its splitter and retire that volume",
+        group.group.name, volume.name);
+  }
+}
+
 Task<> remove(Invocation& invocation, const Options& options) {
   const ClusterReport report = co_await survey_group(invocation, options.group);
   const GroupReport& group = report.groups.at(0);
@@ -80,6 +93,8 @@ Task<> remove(Invocation& invocation, const Options& options) {
               "serving its volumes without protection: no later write is saved.",
               format_group(group, report), options.group),
           options.yes);
+  const ClusterReport later = co_await survey_group(invocation, options.group);
+  require_no_rollback(later.groups.at(0));
   DeleteGroupRequest request{group.group};
   if (group.log) {
     for (const auto& [id, volume] : group.state().volumes) request.hosts[volume.name] = volume.host;

@@ -207,6 +207,8 @@ Task<> reassign_as_found(ClusterClient& cluster, const VolumeName& name, std::op
   const auto [volume, is_running] = co_await find_splitter(cluster, name);
   const bool leaves = host != volume.host;
   if (leaves && volume.is_awaited() && !is_running) warn_of_withholding(name, volume);
+  if (!host && volume.is_filling)
+    spdlog::warn("the disk of {} is only half filled, and lacks part of the volume", name.text());
   const bool keeps_serving = !host && is_running;
   if (keeps_serving) {
     confirm(

@@ -57,6 +57,13 @@ Task<RollbackScope> scope_of_rollback(Moment& moment) {
   }
   for (const auto& [id, volume] : live.volumes) {
     const bool goes_back = moment.volumes().contains(id);
+    if (!goes_back && volume.rollback && !volume.rollback->is_done) {
+      throw Error(
+          ErrorCode::kFailed,
+          "nothing was changed: {0} is half rolled back, and that point does not have it. Roll back to "
+          "a point that does, or stop its splitter and run `varve volume retire {1}/{0}`",
+          volume.name, moment.source().group());
+    }
     // One that stays as it is may open a gap over the undo bookmark when it starts.
     if (!volume.attached && (goes_back || !live.is_rolling_back()))
       throw Error(ErrorCode::kUnavailable, "nothing was changed: start the splitter of {} on {} first",

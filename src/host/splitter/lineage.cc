@@ -6,8 +6,10 @@
 namespace varve::splitter {
 namespace {
 
-// The identity of every block device that has no serial number or UUID.
-constexpr std::string_view kNamelessDevice = "device";
+// A block device with no serial number or UUID, or a file with no birth time, whose inode may be used again.
+bool is_nameless(const std::string& identity) {
+  return identity == "device" || (identity.starts_with("file ") && identity.ends_with(" 0"));
+}
 
 bool has_points(const VolumeView& view) {
   return view.id != VolumeId{} && view.state.phase != VolumePhase::kFirstCopy;
@@ -21,13 +23,13 @@ bool is_behind(const Note& note, const VolumeView& view) {
 
 }  // namespace
 
-// Devices change places in a reboot, so one without a name is known only while it is found as it was left.
+// Devices change places in a reboot, so a disk without a name is known only while it is found as it was left.
 // The same holds for a half-filled disk, since its map speaks only of the bytes that it had. A disk that has
 // been emptied is another, whatever it is called.
 bool Lineage::may_be_a_twin() const {
   const bool is_half_filled = replica_.origin.is_filling() && !note_.origin.is_new;
-  return !is_vetted_ && (is_emptied_ || ((note_.primary == kNamelessDevice || is_half_filled) &&
-                                         replica_.was_changed_while_away));
+  return !is_vetted_ &&
+         (is_emptied_ || ((is_nameless(note_.primary) || is_half_filled) && replica_.was_changed_while_away));
 }
 
 // Whoever empties a disk that `--from` has spoken of expects its point back. To empty any other primary is

@@ -70,6 +70,14 @@ Task<> OriginDisk::open() {
 
 // A device tells no holes, so only its marks are read now, and the rest just before it is filled.
 Task<bool> OriginDisk::is_as_mapped() {
+  // The tally has a page of the last acknowledged write, so it shows a map that has lost its end.
+  if (!note_.is_new && !pending_in(ranges_of(ledger_.note().sighting.written)).empty()) co_return false;
+  std::vector<Range> replaced;
+  for (const auto [range, sum] : map_->sums) {
+    const Bytes content = co_await disk_.read(range.offset, range.length);
+    if (OverwrittenSum::of(range.offset, content).checksum == sum) replaced.push_back(range);
+  }
+  co_await note_filled(pending_in(replaced));
   std::optional<uint64_t> foreign = co_await find_foreign_data(mark_places(note_.point.size));
   // Otherwise a file's times tell.
   const bool must_search = note_.is_new || (disk_.can_shrink() && !ledger_.note().stopped);
@@ -322,7 +330,7 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
   if (ranges.empty()) co_return;
-  if (looks_first_) {
+  if (looks_first_ && spares_marks) {
     if (const std::optional<uint64_t> offset = co_await find_foreign_data(ranges)) {
       throw Error(ErrorCode::kDamaged,
                   "another program has written its disk at offset {}, and the fill does not overwrite that",
@@ -341,10 +349,10 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
   }
   std::vector<Range> changing;  // Zeros over zeros change nothing, and may be most of the disk.
   for (const Edit& edit : edits) {
-    const Range range = changed_by(edit.record);
-    if (edit.record.kind != RecordKind::kZero || !spares_marks) changing.push_back(range);
+    if (edit.record.kind != RecordKind::kZero) changing.push_back(changed_by(edit.record));
   }
-  co_await note_begun(std::move(changing));
+  Task<> noting = spares_marks ? note_begun(std::move(changing)) : note_what_replaces_marks(ranges);
+  co_await std::move(noting);
   co_await edit_raw(std::move(edits));
   co_await note_filled(ranges);
 }
@@ -377,6 +385,16 @@ Task<> OriginDisk::note_begun(std::vector<Range> ranges) {
   std::erase_if(ranges, [this](Range range) { return map_->begun.contains(range); });
   if (ranges.empty()) co_return;
   PendingChange change{.begun = std::move(ranges)};
+  co_await map_.commit(std::move(change));
+}
+
+// If they were only noted as begun, nothing would be left to know the disk by.
+Task<> OriginDisk::note_what_replaces_marks(std::vector<Range> ranges) {
+  PendingChange change;
+  for (const Range& range : ranges) {
+    if (std::ranges::count(map_->sums, range, &OverwrittenSum::range) == 0)
+      change.sums.push_back(OverwrittenSum::of(range.offset, under_marks_.read(range)));
+  }
   co_await map_.commit(std::move(change));
 }
 
@@ -414,7 +432,8 @@ Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
   co_await note_begun(ranges);
   co_await apply_unanswered(disk_, std::move(batch.edits));
   co_await note_filled(ranges);
-  batch.line->note_durable(batch.place);
+  batch.edits.clear();  // Answering may block, so that is left to the disk's thread.
+  co_await disk_.apply(std::move(batch));
 }
 
 Task<std::optional<Bytes>> OriginDisk::read_before_write(Range range) {

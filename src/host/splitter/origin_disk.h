@@ -112,6 +112,7 @@ class OriginDisk : public Primary {
   Task<std::optional<uint64_t>> find_foreign_data(std::vector<Range> ranges);
   Task<bool> is_as_mapped();
   Task<> note_begun(std::vector<Range> ranges);
+  Task<> note_what_replaces_marks(std::vector<Range> ranges);
   Task<> note_filled(std::vector<Range> ranges);
   Task<> wait_for_room();
   Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);

@@ -10,7 +10,8 @@
 
 namespace varve::splitter {
 
-// What a range held before its first write. It has yet to be compared with the origin.
+// What a range held before its first write. It has yet to be compared with the origin. In a fill's map, it is
+// what is about to replace a mark.
 struct OverwrittenSum {
   Range range;
   uint64_t checksum = 0;  // The total of its cells' shares, which a pack's block sums give without its data.

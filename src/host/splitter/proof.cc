@@ -12,6 +12,9 @@ constexpr Duration kDrift = 2s;
 // A stop that is no longer than a replacement's leaves nobody the time to write.
 constexpr Duration kBriefStop = 10s;
 
+// FAT's two seconds, and one for a file server's clock.
+constexpr Duration kCoarsestTick = 3s;
+
 }  // namespace
 
 Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, const DirtyMap& dirty,
@@ -19,7 +22,9 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   Proof proof;
   proof.note_ = note;
   proof.traces_ = std::move(traces);
-  proof.is_same_primary_ = note.primary == primary.identity();
+  const uint64_t subvolume = note.sighting.traces.value_or(Traces{}).subvolume;
+  proof.is_same_primary_ =
+      note.primary == primary.identity() && (subvolume == 0 || subvolume == proof.traces_.subvolume);
   // Of one that has only grown, the added room is all that must be copied.
   // A device may have grown while it was served, and its marks vouch for one that is half filled.
   const bool may_grow =
@@ -50,7 +55,10 @@ Verdict Proof::verdict_of(Change change) const {
   const bool may_be_uncounted =
       !traces_.modified && (runtime().wall_time() - clean_.on_host > kBriefStop ||
                             traces_.disk_sectors != note_.sighting.traces.value_or(Traces{}).disk_sectors);
-  const bool is_proven = change == Change::kNone && !may_be_uncounted;
+  // Nor does a file's time move within one tick of a clock that counts whole seconds.
+  const bool may_share_a_tick = traces_.changed && traces_.changed->time_since_epoch() % 1s == 0s &&
+                                clean_.on_host < *traces_.changed + kCoarsestTick;
+  const bool is_proven = change == Change::kNone && !may_be_uncounted && !may_share_a_tick;
   return {.unproven = is_proven ? "" : "nothing proves that nobody else wrote its primary"};
 }
 

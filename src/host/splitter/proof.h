@@ -26,6 +26,8 @@ class Proof {
   static Task<Proof> gather(Primary& primary, Traces traces, const Note& note, const DirtyMap& dirty,
                             LastLook look);
 
+  bool is_same_primary() const { return is_same_primary_; }
+
   // The verdict if the log has no say in it.
   std::optional<Verdict> judge_alone() const;
 

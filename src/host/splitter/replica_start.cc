@@ -44,9 +44,10 @@ Task<> Replica::open() {
     carry_out(*verdict);
     if (verdict->objection) note.resizing_to.reset();
   }
-  has_another_primary = note.primary != primary.identity();
+  has_another_primary = !proof_.is_same_primary();
   if (has_another_primary) note.lineage = 0;
   note.primary = primary.identity();
+  if (note.sighting.traces) note.sighting.traces->subvolume = traces.subvolume;
   note.size = primary.size();
   reconciled_ = reconciled_ || note.stopped || (note.ahead && ledger.dirty().all());
   if (reconciled_) note.is_written_through = true;

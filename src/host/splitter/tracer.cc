@@ -1,7 +1,12 @@
 #include "host/splitter/tracer.h"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <array>
 #include <fstream>
@@ -52,6 +57,16 @@ std::string file_identity(const struct statx& facts) {
   return fmt::format("file {} {}", facts.stx_ino, to_time(facts.stx_btime).time_since_epoch().count());
 }
 
+uint64_t subvolume_of(const Descriptor& file) {
+  struct statfs system{};
+  if (::fstatfs(file.number(), &system) != 0 || static_cast<uint32_t>(system.f_type) != BTRFS_SUPER_MAGIC)
+    return 0;
+  btrfs_ioctl_ino_lookup_args lookup{.objectid = BTRFS_FIRST_FREE_OBJECTID};
+  if (::ioctl(file.number(), BTRFS_IOC_INO_LOOKUP, &lookup) != 0)
+    throw_errno("cannot find the subvolume of " + file.path().string());
+  return lookup.treeid;
+}
+
 }  // namespace
 
 std::string boot_id() {
@@ -63,6 +78,7 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
   const struct statx facts = inspect(file_);
   if (S_ISREG(facts.stx_mode)) {
     identity_ = file_identity(facts);
+    subvolume_ = subvolume_of(file_);
     return;
   }
   if (!S_ISBLK(facts.stx_mode))
@@ -105,7 +121,10 @@ Traces Tracer::read() {
   traces.modified = to_time(facts.stx_mtime);
   traces.changed = to_time(facts.stx_ctime);
   const auto named = inspect(AT_FDCWD, file_.path());
-  traces.is_unnamed = !named || named->stx_ino != facts.stx_ino;
+  traces.is_unnamed = !named || named->stx_ino != facts.stx_ino ||
+                      named->stx_dev_major != facts.stx_dev_major ||
+                      named->stx_dev_minor != facts.stx_dev_minor;
+  traces.subvolume = subvolume_;
   return traces;
 }
 

@@ -30,6 +30,7 @@ class Tracer {
   std::filesystem::path backing_file_;
   std::string identity_;
   std::string counter_;
+  uint64_t subvolume_ = 0;
   bool is_partition_ = false;
 };
 

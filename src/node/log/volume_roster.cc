@@ -169,6 +169,13 @@ Task<Done> VolumeRoster::handle(Identity caller, ReassignVolumeRequest request) 
     throw Error(ErrorCode::kExists, "the splitter of {} has started, stopped or spoken meanwhile",
                 request.volume);
   }
+  if (request.keeps_serving != Session{} && volume.rollback && !volume.rollback->is_done) {
+    throw Error(
+        ErrorCode::kFailed,
+        "{0}/{1} is not retired, since its primary is half rolled back. Run `varve wait {0} --protected` "
+        "first, or stop its splitter to give that disk up",
+        leader_->group().name, request.volume);
+  }
   const Record record = request.host ? about(id, RecordKind::kAssign, Bytes(*request.host))
                                      : about(id, RecordKind::kRetire, encode(request.keeps_serving));
   co_await leader_->wait_until_committed(leader_->append(record));

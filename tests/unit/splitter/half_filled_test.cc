@@ -98,6 +98,23 @@ TEST(HalfFilled, AFileThatWasWrittenJustAfterAKillIsRefused) {
   simulate(body, {}, 1);
 }
 
+TEST(HalfFilled, AMapWhoseLastEntryHasRottedUndoesNoAcknowledgedWrite) {
+  const auto body = [](Estate& estate) -> Task<> {
+    co_await make_history(estate);
+    NewHost host(estate);
+    co_await host.start();
+    co_await sleep_for(1s);
+    co_await host.volume().write(kUnfilled, estate.noise(9));
+    host.kill();
+    std::string map((co_await host.state.load("g@v.pending")).value().text());
+    map[map.rfind("varve")] = '?';
+    co_await host.state.save("g@v.pending", Bytes(std::move(map)));
+    host.is_held = false;
+    co_await expect_refused(host);
+  };
+  simulate(body, {}, 1);
+}
+
 TEST(HalfFilled, ADeviceIsFilledAroundWhatAnotherProgramWrote) {
   const auto body = [](Estate& estate) -> Task<> {
     const Bytes then = co_await make_history(estate);

@@ -130,5 +130,34 @@ TEST(Rollback, ItsPromisesRunOutWhileTheLogsTimeStandsStill) {
   });
 }
 
+TEST(Rollback, AVolumeThatIsHalfRolledBackIsNotLeftToItsSplitter) {
+  with_two_hosts([](Estate& estate, TwoHosts& hosts) -> Task<> {
+    const Images target = hosts.primaries();
+    const Timestamp good = co_await Estate::moment();
+    co_await hosts.scribble();
+    co_await hosts.begin_rollback(good);
+    const GroupState state = co_await estate.state();
+    const ReassignVolumeRequest retire{
+        .volume = "w", .keeps_serving = state.volumes.at(state.find_volume("w").value()).session};
+    EXPECT_EQ(co_await failure_of(estate.admin.call_leader("g", retire, 10s)), ErrorCode::kFailed);
+    co_await hosts.until_served();
+    EXPECT_TRUE(hosts.primaries() == target);
+  });
+}
+
+TEST(Rollback, ASecondRollbackLeavesOutNoVolumeThatTheFirstHasNotFinished) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.one.protect();
+    const Timestamp alone = co_await Estate::moment();
+    co_await hosts.other.protect();
+    const Timestamp good = co_await Estate::moment();
+    co_await hosts.scribble();
+    co_await hosts.begin_rollback(good);
+    EXPECT_EQ(co_await failure_of(hosts.roll_back(alone)), ErrorCode::kFailed);
+  };
+  simulate(body, {}, 1);
+}
+
 }  // namespace
 }  // namespace varve::splitter
