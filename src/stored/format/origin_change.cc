@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/util/names.h"
+#include "stored/format/bypass_rule.h"
 #include "stored/format/group_state.h"
 
 namespace varve {
@@ -19,7 +20,8 @@ void take_off(GroupState& state, const auto& is_meant) {
                 [](const auto& entry) { return entry.second.named_with.empty() && !entry.second.is_behind; });
 }
 
-void begin(GroupState& state, const std::string& first, const OriginChange& change) {
+void begin(GroupState& state, const Attach& attach, const OriginChange& change) {
+  const std::string& first = attach.volume;
   const auto known = state.awaited_disks.find(first);
   const bool follows = known != state.awaited_disks.end() && known->second.position == change.position;
   if (follows && !known->second.named_with.empty()) return;
@@ -30,9 +32,13 @@ void begin(GroupState& state, const std::string& first, const OriginChange& chan
     if (change.is_of_group && !follows && is_behind(volume) && volume.disk.origin != change.position)
       state.awaited_disks[volume.name] = {change.from, change.position, "", true};
   }
+  VolumeState attaching;
+  note_splitter(attaching, attach);
   for (const std::string& name : change.volumes) {
     const std::optional<VolumeId> id = state.find_volume(name);
-    state.awaited_disks[name] = {change.from, change.position, first, id && is_behind(state.volumes.at(*id))};
+    const bool has_attached = id && state.volumes.at(*id).splitter == attaching.splitter;
+    state.awaited_disks[name] = {change.from, change.position, has_attached ? name : first,
+                                 id && is_behind(state.volumes.at(*id))};
   }
 }
 
@@ -57,11 +63,19 @@ void note_origin_change(GroupState& state, const Attach& attach) {
       return awaited.named_with == attach.volume && std::ranges::count(attach.no_longer_named, name) > 0;
     });
   }
-  if (attach.origin_change) begin(state, attach.volume, *attach.origin_change);
+  if (attach.origin_change) begin(state, attach, *attach.origin_change);
+  const auto own = state.awaited_disks.find(attach.volume);
+  if (own != state.awaited_disks.end() && !own->second.named_with.empty())
+    own->second.named_with = attach.volume;
 }
 
 bool stop_awaiting(GroupState& state, const std::string& volume) {
-  if (state.awaited_disks.erase(volume) == 0) return false;
+  const auto entry = state.awaited_disks.find(volume);
+  if (entry == state.awaited_disks.end()) return false;
+  // A volume is named with itself once it has attached. Until then, this is the splitter that it is to leave.
+  const AwaitedDisk& awaited = entry->second;
+  if (awaited.is_behind && !awaited.named_with.empty() && awaited.named_with != volume) return false;
+  state.awaited_disks.erase(entry);
   state.close_finished_outages();
   return true;
 }

@@ -50,6 +50,30 @@ TEST(OriginChange, NoPointHasOneHostsVolumeFromBeforeItAndAnothersFromAfter) {
   }
 }
 
+TEST(OriginChange, TheOldSplitterOfAVolumeThatWasNamedEndsNoWait) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    TestHost forgotten(estate, kMiB / 4);
+    forgotten.volume_name = "w";
+    co_await hosts.one.protect();
+    co_await forgotten.protect();
+    const Images then{{"v", hosts.one.primary->content()}, {"w", forgotten.primary->content()}};
+    co_await bookmark(estate, "then");
+    for (TestHost* host : {&hosts.one, &forgotten}) co_await host->scribble(5);
+    co_await hosts.one.stop();
+    go_back(estate, hosts.one, {});
+    hosts.one.second_primary = disk_with(estate, {});
+    co_await hosts.one.start();
+    co_await sleep_for(10s);
+    EXPECT_FALSE((co_await estate.state()).is_protected());
+    EXPECT_FALSE(co_await hosts.history_at(co_await Estate::moment()));
+    for (TestHost* host : {&hosts.one, &forgotten}) co_await host->stop();
+    co_await hosts.one.protect();
+    EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == then);
+  };
+  simulate(body, {}, 1);
+}
+
 TEST(OriginChange, OneVolumeGoesBackAloneIfItIsNamedAloneOrTheOtherRunsOrIsRetired) {
   for (const int way : {0, 1, 2}) {
     with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
