@@ -42,4 +42,4 @@ In exchange the status no longer matters: 403 or 400 for one object is judged li
 ## Cost
 
 A process's first read of a refused object takes the client's whole patience, 20 s. That also holds for a healed pack while its refused version is in the bucket. Later reads skip the wait for an hour. Before, any read of a sound part of that object brought it back.
-A fault that hits single keys for over 20 s, while their neighbours and other objects answer, now fails reads with 6 where they used to wait.
+A fault that hits single keys for over 20 s, while their neighbours and other objects answer, now fails a restore with 6 where it used to wait. [Reads of `serve` and of a volume in a fill wait](bugs/outage-of-part-of-the-store-fails-live-reads.md).

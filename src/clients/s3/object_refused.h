@@ -7,9 +7,20 @@
 
 namespace varve {
 
+// Of an error only the code and the text survive a remote call, or a caller that adds its own words.
+constexpr std::string_view kRefusalWords = "the store refuses that object for now";
+
+// Whether the error comes of an ObjectRefused, in this process or another.
+inline bool is_refusal(const Error& error) {
+  return error.code() == ErrorCode::kDamaged &&
+         std::string_view(error.what()).find(kRefusalWords) != std::string_view::npos;
+}
+
 class ObjectRefused : public Error {
  public:
-  explicit ObjectRefused(const Error& cause) : Error(ErrorCode::kDamaged, "{}", cause.what()) {}
+  explicit ObjectRefused(const Error& cause)
+      : Error(is_refusal(cause) ? cause : Error(ErrorCode::kDamaged, "{}: {}", kRefusalWords, cause.what())) {
+  }
 };
 
 }  // namespace varve

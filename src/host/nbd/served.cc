@@ -3,9 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "clients/s3/object_refused.h"
 #include "history/outage.h"
 
 namespace varve::nbd {
+namespace {
+
+// Only time tells a rotten object from a part of the store that is down.
+constexpr Duration kPatienceWithRefusal = 2min;
+
+}  // namespace
 
 class Served::Volume : public Export {
  public:
@@ -87,6 +94,7 @@ class Served::Volume : public Export {
 
   template <class Read>
   std::invoke_result_t<Read> from_history(Read read) {
+    const Instant began = now();
     for (bool has_waited = false;; has_waited = true) {
       std::optional<Error> failure;
       try {
@@ -95,7 +103,11 @@ class Served::Volume : public Export {
         if (!served_.options_.outlasts_outages) throw;
         failure = error;
       }
-      if (!co_await is_outage(served_.reader_.moment().source(), failure->code())) throw Error(*failure);
+      if (is_refusal(*failure)) {
+        if (now() - began >= kPatienceWithRefusal) throw Error(*failure);
+      } else if (!co_await is_outage(served_.reader_.moment().source(), failure->code())) {
+        throw Error(*failure);
+      }
       if (!has_waited) spdlog::warn("a read waits: {}", failure->what());
       co_await sleep_for(1s);
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "clients/s3/object_refused.h"
 
 namespace varve::splitter {
 namespace {
@@ -38,6 +39,18 @@ bool touches(const std::vector<Range>& ranges, Range place) {
 Task<> apply_unanswered(Primary& disk, std::vector<Edit> edits) {
   const auto line = std::make_shared<AnswerLine>();
   return disk.apply({std::move(edits), line, line->join({}, nullptr)});
+}
+
+// For an application's request, which an I/O error would stop. What the store refuses may be sound.
+Task<> fetch_patiently(OriginDisk& disk, std::vector<Range> ranges) {
+  for (bool has_waited = false;; co_await sleep_for(1s)) {
+    try {
+      co_return co_await disk.fetch(ranges);
+    } catch (const Error& error) {
+      if (!is_refusal(error)) throw;
+      if (!std::exchange(has_waited, true)) spdlog::warn("a request waits: {}", error.what());
+    }
+  }
 }
 
 }  // namespace
@@ -206,7 +219,7 @@ Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
   for (Range& part : wanted)
     part = Range::between(part.offset / kFetchGrain * kFetchGrain,
                           (part.end() + kFetchGrain - 1) / kFetchGrain * kFetchGrain);
-  co_await fetch(std::move(wanted));
+  co_await fetch_patiently(*this, std::move(wanted));
   // The marks may be filled during the read.
   std::vector<Record> covered;
   for (const Range& part : pending_in({range}))
@@ -368,7 +381,7 @@ Task<> OriginDisk::write_marks() {
 
 Task<> OriginDisk::fill_all_but(std::vector<Range> ranges) {
   const std::vector<Range> rest = gaps_between(pending_in(ranges), {0, note_.point.size});
-  co_await fetch(rest);
+  co_await fetch_patiently(*this, rest);
   std::vector<Record> records;
   for (const Range& part : pending_in(rest))
     records.push_back(record_for(part.offset, under_marks_.read(part)));
