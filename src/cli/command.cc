@@ -74,6 +74,7 @@ std::string full_name(const CLI::App& command) {
 
 std::string summarise(const CLI::App& command) {
   const auto given = command.get_options([](const CLI::Option* option) {
+    if (option->get_name() == "COMMAND") return false;  // The user's own, which may have a password in it.
     return (option->get_positional() || option->get_name() == "--all" ||
             option->get_name() == "--unproven") &&
            option->count() > 0;

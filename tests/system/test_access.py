@@ -60,6 +60,12 @@ def test_restores_deletions_and_policy_changes_are_audited(lab):
     assert entries[3:] == [("olga", "read-history", "restore g@b"), ("admin", "delete-group", "audited")]
 
 
+def test_the_command_that_bisect_runs_is_not_audited(lab):
+    lab.varve("bisect", "g", "--good", "b", "--bad", "latest", "--", "true", "hush", expect=None)
+    wait_until(lambda: "bisect g" in lab.varve("audit").stdout, "the entry")
+    assert "hush" not in lab.varve("audit").stdout
+
+
 def keep_an_entry_on_a_disk(lab):
     """Leaves the nodes and etcd down, and returns each node's file of waiting entries."""
     lab.create_group("g")
