@@ -24,6 +24,9 @@ constexpr size_t kListsRead = 8;
 
 constexpr const char* kWereReadKey = "revocations-read";
 
+// A list has been written that may lack what an unreadable one before it had.
+constexpr const char* kPartialKey = "revocations-partial";
+
 void merge_one(Credential& into, const Credential& other) {
   into.revoked = into.revoked || other.revoked;
   into.expires = std::max(into.expires, other.expires);
@@ -95,7 +98,10 @@ Task<> RevocationArchive::exchange() {
   for (const auto& [id, credential] : kept_) {
     if (merge(listed, credential)) co_await give_to_etcd(credential);
   }
-  co_await settle(has_listed_ && unreadable_.empty());
+  // A list has all that the earlier ones had, unless it was written without them.
+  bool has_all = !unreadable_.contains(newest_);
+  if (has_all && !unreadable_.empty() && !is_settled_) has_all = !(co_await kv_.get(kPartialKey)).has_value();
+  co_await settle(has_listed_ && has_all);
   was_read_.set();
 
   const auto values = std::views::values(listed);
@@ -103,6 +109,7 @@ Task<> RevocationArchive::exchange() {
   for (const Credential& each : worth_keeping({values.begin(), values.end()}))
     has_news = merge(wanted, each) || has_news;
   if (!has_news && (wanted.empty() || !unreadable_.contains(newest_))) co_return;
+  if (!is_settled_ && !has_all) co_await kv_.commit({.changes = {{kPartialKey, encode(true)}}});
   const std::string key = key_of(newest_ + 1);
   co_await bucket_.store.put(
       key, {wrap(bucket_.key, key, encode(std::map<std::string, Credential>(wanted.begin(), wanted.end())))},

@@ -125,6 +125,25 @@ TEST(RevocationArchive, AListThatCannotBeReadIsStoredAgain) {
   }
 }
 
+TEST(RevocationArchive, ADamagedListLeavesDoubtOnlyIfNoLaterOneHasItsEntries) {
+  for (const bool is_newest : {false, true}) {
+    sim::World world;
+    sim::SimStore bucket(world);
+    world.run([&]() -> Task<> {
+      const auto store = bucket.attach();
+      {
+        Keeper first(world, *store);
+        co_await first.revoke("1");
+        co_await first.revoke("2");
+      }
+      bucket.damage(is_newest ? bucket.objects().rbegin()->first : bucket.objects().begin()->first);
+      const Keeper recovered(world, *store);
+      co_await sleep_for(10min);
+      EXPECT_EQ((co_await recovered.kv->get("revocations-read")).has_value(), !is_newest);
+    });
+  }
+}
+
 // Two are revoked, and etcd is recovered. `harm` comes in between, if there is a trigger.
 void expect_revocation_to_be_forgotten(const std::function<void(sim::SimStore&, Unlisted&)>& harm) {
   expect_known_issue("is_revoked", [&](bool is_harmed) {
