@@ -9,6 +9,7 @@
 #include "cli/reading.h"
 #include "cli/scratch_copy.h"
 #include "history/last_change.h"
+#include "history/listed_point.h"
 
 namespace varve::cli {
 namespace {
@@ -24,7 +25,7 @@ struct Options {
 };
 
 Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {
-  const auto moment = co_await Moment::open(source, {co_await resolve_point(source, Resolved{time})});
+  const auto moment = co_await Moment::open(source, {co_await resolve_listed_point(source, Resolved{time})});
   const int code = co_await run_trial(*moment, options.trial, options.reading);
   if (code > kCannotTell)
     throw Error(ErrorCode::kFailed, "the command exited with {} at {}, which ends the search", code,
@@ -91,9 +92,9 @@ Task<> run(Invocation& invocation, const Options& options) {
   const Point good = parse_end(options.good, options.group);
   const Point bad = parse_end(options.bad, options.group);
   co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
-    const Timestamp from = co_await resolve_point(source, good);
+    const Timestamp from = co_await resolve_listed_point(source, good);
     for (const Timestamp held : {kAllLater, from}) co_await source.hold(held);
-    co_await search(invocation, options, source, from, co_await resolve_point(source, bad));
+    co_await search(invocation, options, source, from, co_await resolve_listed_point(source, bad));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/util/units.h"
 #include "cli/reading.h"
+#include "history/listed_point.h"
 
 namespace varve::cli {
 namespace {
@@ -80,13 +81,21 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
                    options.summary ? format_table(table) : "");
 }
 
+Task<std::unique_ptr<Moment>> open_listed(Source& source, Point point) {
+  const Timestamp time = co_await resolve_listed_point(source, std::move(point));
+  co_await source.hold(time);
+  co_return co_await Moment::open(source, {time});
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
   const GroupPoint other = parse_group_point(options.to);
-  if (parse_group_point(options.from).group != other.group)
-    throw Error(ErrorCode::kUsage, "both points must be of one group");
-  co_await with_moment(invocation, options.reading, options.from, [&](Moment& from) -> Task<> {
-    const auto to = co_await open_moment(from.source(), other.point, options.reading);
-    co_await compare(invocation, options, from, *to);
+  const GroupPoint one = parse_group_point(options.from);
+  if (one.group != other.group) throw Error(ErrorCode::kUsage, "both points must be of one group");
+  if (options.reading.accepts_unproven) require_fixed_for_unproven(one.point);
+  co_await with_history(invocation, options.reading, one.group, [&](Source& source) -> Task<> {
+    const auto from = co_await open_listed(source, one.point);
+    const auto to = co_await open_listed(source, other.point);
+    co_await compare(invocation, options, *from, *to);
   });
 }
 

@@ -2,6 +2,7 @@
 // data.
 #include <gmock/gmock.h>
 
+#include "history/listed_point.h"
 #include "node/collect/store_check.h"
 #include "node/mirror/heal.h"
 #include "node/mirror/service.h"
@@ -630,6 +631,11 @@ TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
     EXPECT_FALSE(co_await is_served(store, points[0]));
     for (size_t round = 0; round < points.size(); ++round)
       EXPECT_TRUE(co_await is_served(second, points[round]) || round >= 3) << round;
+    const auto direct = second.attach();
+    Archive archive({*direct, kKey}, 8 * kMiB);
+    Source source(archive, "g");
+    co_await resolve_listed_point(source, Latest{});
+    EXPECT_EQ(co_await failure_of(resolve_listed_point(source, points[0].time)), ErrorCode::kNotRetained);
     co_await sleep_for(2h);
     for (int audit = 0; audit < 2; ++audit, co_await sleep_for(2h))
       EXPECT_EQ(co_await mirror_once(store, second, {}), "");
