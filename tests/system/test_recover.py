@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import nbd
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT, mounted
+from lab.harness.points import Point
 from lab.harness.postgres import PROGRAMS
 from lab.harness.programs import VARVE, MiB, run, wait_until
 
@@ -360,6 +362,30 @@ def test_a_recovery_reports_what_the_store_says_of_its_moment_now(lab, make_lab,
     restore = ("restore", "db@latest", "--from-store", lab.kit, "--to")
     wait_until(lambda: lab.json(*restore, lab.fresh_path("out"))["warnings"], "the adoption's gap", pause=1)
     assert recover(second, write_plan(lab, folder))["groups"][0]["warnings"]
+
+
+def test_a_doubtful_moment_is_recovered_only_on_request(lab, make_lab, folder):
+    lab.create_group("g", on_overload="gap")
+    lost, healthy = (lab.protect(f"g/{name}", size=MiB) for name in "wv")
+    lost.kill()
+    healthy.client("g/v").pwrite(b"wanted", 0)
+    moment = str(Point.at("g", time.time_ns())).partition("@")[2]
+    once = ("standby", "g", "--once", "--to", folder / "standby", "--from-store", lab.kit)
+    asked = (*once, f"--at={moment}", "--unproven")
+    wait_until(lambda: not lab.varve(*asked, expect=None).returncode, "its shipping", 180, 1)
+    lab.varve(*asked[:-1], expect=4)
+    lab.varve(*once)
+    assert (folder / "standby/g/v.img").read_bytes() == bytes(MiB)
+    lab.varve(*asked)
+
+    healthy.kill()
+    (second := lose_the_site(lab, make_lab)).varve("adopt", "--yes", "--fence")
+    plan = write_plan(lab, folder)
+    plan.write_text(plan.read_text().split("[[group]]")[0] + f'[[group]]\nname = "g"\npoint = "{moment}"\n')
+    assert "unproven = true" in recover(second, plan, expect=4)["error"]
+    plan.write_text(plan.read_text() + "unproven = true")
+    assert recover(second, plan)["groups"][0]["unproven"]
+    assert (second.restore("g@latest") / "v.img").read_bytes().startswith(b"wanted")
 
 
 def test_the_runbook_fails_over_and_back(lab, make_lab, folder):
