@@ -1,11 +1,11 @@
 #include "history/verified_disk.h"
 
+#include <fmt/format.h>
 #include <sys/xattr.h>
 
 #include <charconv>
 
 #include "base/io/identity.h"
-#include "history/standby/local_folder.h"
 
 namespace varve {
 namespace {
@@ -21,7 +21,9 @@ std::string describe(const fs::path& image, std::string_view name) {
                      fs::last_write_time(image, ignored).time_since_epoch().count());
 }
 
-std::optional<Position> read_mark(const fs::path& image, std::string_view name) {
+}  // namespace
+
+std::optional<Position> read_verified_mark(const fs::path& image, std::string_view name) {
   std::array<char, 512> room{};
   const ssize_t length = ::getxattr(image.c_str(), kAttribute, room.data(), room.size());
   const std::string_view mark(room.data(), std::max<ssize_t>(length, 0));
@@ -33,29 +35,9 @@ std::optional<Position> read_mark(const fs::path& image, std::string_view name) 
   return position;
 }
 
-std::optional<Position> ask_standby(const fs::path& disk, std::string_view name) {
-  const fs::path folder = fs::absolute(disk).parent_path();
-  if (fmt::format("{}/{}", folder.filename().string(), disk.stem().string()) != name ||
-      disk.extension() != ".img")
-    return std::nullopt;
-  try {
-    const standby::Finding found = standby::LocalFolder(folder).inspect();
-    if (found.held && !found.is_pending && found.doubts.empty()) return found.held->position;
-  } catch (const Error&) {  // Then nothing speaks for the disk.
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 void mark_verified(const fs::path& image, std::string_view name, Position position) {
   const std::string mark = describe(image, name) + std::to_string(position.value);
   ::setxattr(image.c_str(), kAttribute, mark.data(), mark.size(), 0);
-}
-
-std::optional<Position> find_verified(const fs::path& disk, std::string_view name) {
-  const std::optional<Position> marked = read_mark(disk, name);
-  return marked ? marked : ask_standby(disk, name);
 }
 
 }  // namespace varve

@@ -1,4 +1,4 @@
-// What a restore or a standby has left on a disk. A splitter that takes such a disk still checks it, but its
+// What a restore has left on a disk. A splitter that takes such a disk still checks it, but its
 // moments are exact meanwhile.
 #pragma once
 
@@ -13,7 +13,7 @@ namespace varve {
 // has no such attributes, stays unmarked. `name` is GROUP/VOLUME.
 void mark_verified(const std::filesystem::path& image, std::string_view name, Position position);
 
-// The position of that volume which the disk holds, by such a mark or by the standby whose folder it is in.
-std::optional<Position> find_verified(const std::filesystem::path& disk, std::string_view name);
+// The position of that volume which the image holds, by such a mark.
+std::optional<Position> read_verified_mark(const std::filesystem::path& image, std::string_view name);
 
 }  // namespace varve
