@@ -19,6 +19,8 @@ A file's holes make that test cheap. A device would have to be read whole at eac
 At first the fill's last step, which replaces the marks, was noted as begun like any other. Seed 111 of `OriginSlips` cut the power there, and gave the device other data. No mark was left to test, and the
 fill overwrote five sectors. So that step notes the checksum of what it will write, and each place must hold that or its mark.
 
+Forgetting a fill that never served also changed the refusal of one whose map was lost: it said only that the disk has data. The simulator's seed 1166 found that. The refusal now goes by the marks.
+
 ## What it costs
 
 The first write to a pending range waits for two syncs of the map, where it waited for one. A device's fill that has been restarted reads what it writes. Neither was measured.

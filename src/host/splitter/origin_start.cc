@@ -32,13 +32,14 @@ Task<> require_empty(Replica& replica, const VolumeView& view, uint64_t most_byt
         "--fill takes only an empty disk, and this is the volume's present one\nNothing was changed. To "
         "go on with it, leave `--from` and `--fill` out. To take it back to a point, use `varve rollback`");
   }
+  const std::vector<Range> marks = co_await find_marks(replica.origin.raw());
   throw NothingToFill(
       ErrorCode::kUsage,
-      "--fill takes only an empty disk, and this one has data near offset {}\nNothing was changed. If "
+      "--fill takes only an empty disk, and this one {}\nNothing was changed. If "
       "it was being filled, its state directory has the only map of how far: without that, fill "
       "another disk from `latest`. To give up what it holds, remove the file, or zero the device with "
       "`blkdiscard --zeroout`",
-      *offset);
+      marks.empty() ? fmt::format("has data near offset {}", *offset) : "is half filled");
 }
 
 bool is_own_history(const Origin& origin, const VolumeView& view) {
