@@ -27,8 +27,13 @@ NEED_NOT_OPEN = {
     "roll-call/answer",
     "mirror/notes/SEQUENCE",  # These two lie in a second bucket, and no point needs them.
     "mirror/moved",
-    "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these two reads them.
+    "mirror/kept/GROUP/SEQUENCE-UNTIL",  # It lies there too, and is a catalogue like those that are held.
+    "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these three reads them.
     "upgrade/VERSION/groups/NAME",
+    "successor-door",
+    "locks/bucket",  # Any other text makes a pass renew every lock. The lab's store has no versions.
+    "collection/kept/packs/ID",  # These two say all by being there.
+    "revocations-partial",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 
