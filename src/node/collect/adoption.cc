@@ -190,6 +190,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
     co_await enrol(kv, bucket, last.era, {});  // These throw if etcd is an old copy.
     for (const std::string& name : co_await find_group_names(bucket))
       co_await load_checked_record(kv, bucket, name);
+    if (auto report = co_await finish_move_to_mirror(parts, request.dry_run)) co_return *std::move(report);
     co_return AdoptReport{.was_ours = true};
   }
   if (!is_ours) co_await require_no_groups(kv);

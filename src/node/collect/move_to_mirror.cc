@@ -21,6 +21,9 @@ constexpr size_t kGroupsAtOnce = 32;
 constexpr size_t kCheckMemory = 64 * kMiB;
 constexpr Duration kPatience = 30s;
 
+// From when the mirror is the cluster's bucket until the move has ended: the groups that have lost commits.
+constexpr const char* kMovingKey = "moving";
+
 // By group: what the cluster or the mirror has now, and neither would have after the move.
 Task<std::map<std::string, std::string>> find_losses(Bucket bucket,
                                                      const std::vector<MirroredGroup>& groups) {
@@ -68,11 +71,10 @@ Task<> renew_pinned_timelines(Kv& kv) {
 
 // Until a check has healed the present, each new point needs the lost commits too. It needs the leaders to
 // ship.
-Task<> heal(ClusterClient& cluster, std::vector<MirroredGroup> groups) {
-  std::erase_if(groups, [](const MirroredGroup& group) { return group.loss.empty(); });
+Task<> heal(ClusterClient& cluster, std::vector<std::string> groups) {
   if (groups.empty()) co_return;
   co_await parallel_for(groups.size(), kGroupsAtOnce * kGroupsAtOnce, [&](size_t index) -> Task<> {
-    const std::string& name = groups[index].ours.group.name;
+    const std::string& name = groups[index];
     for (const Instant end = now() + 4 * kPatience; now() < end; co_await sleep_for(1s)) {
       try {
         co_await cluster.call_leader(name, WaitShippedRequest{.patience = kPatience}, 2 * kPatience);
@@ -86,9 +88,20 @@ Task<> heal(ClusterClient& cluster, std::vector<MirroredGroup> groups) {
     co_await await_job(cluster, CheckRequest{}, kPatience);
   } catch (const Error& error) {
     throw Error(ErrorCode::kFailed,
-                "the cluster has moved, but its new points are not whole yet ({}): run `varve check`",
+                "the cluster has moved, but its new points are not whole yet ({}): run `varve adopt` again",
                 error.what());
   }
+}
+
+AdoptReport describe(const std::vector<Catalogue>& catalogues) {
+  AdoptReport report{.found = AdoptReport::Found::kMirror};
+  for (const Catalogue& catalogue : catalogues) {
+    if (catalogue.deleted) continue;
+    AdoptedGroup& group =
+        report.groups.emplace_back(catalogue.group.name, newest_exact_point(catalogue.state));
+    for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
+  }
+  return report;
 }
 
 }  // namespace
@@ -112,13 +125,7 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   }
 
   std::vector<Catalogue> catalogues = (co_await load_roots(kv)).catalogues;
-  AdoptReport report{.found = AdoptReport::Found::kMirror};
-  for (const Catalogue& catalogue : catalogues) {
-    if (catalogue.deleted) continue;
-    AdoptedGroup& group =
-        report.groups.emplace_back(catalogue.group.name, newest_exact_point(catalogue.state));
-    for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
-  }
+  AdoptReport report = describe(catalogues);
   ClusterClient cluster(parts.rpc, parts.directory.addresses());
   std::vector<MirroredGroup> groups;
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
@@ -145,18 +152,35 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
   co_await renew_pinned_timelines(kv);
   co_await give_up_lost_commits(parts);
   co_await outnumber_roster(kv, bucket, owner.era);
+  std::vector<std::string> behind;
+  for (const MirroredGroup& group : groups) {
+    if (!group.loss.empty()) behind.push_back(group.ours.group.name);
+  }
   for (bool is_saved = false; !is_saved;) {
     auto [saved, revision] = co_await load_owner(kv);
     if (saved.stamps == owner.stamps) saved.stamps.clear();
-    is_saved = (co_await replace(kv, std::string(kOwnerKey), revision, saved)).has_value();
+    KvTransaction taking{.expect = {{std::string(kOwnerKey), revision}},
+                         .changes = {{std::string(kOwnerKey), encode(saved)}, {kMovingKey, encode(behind)}}};
+    is_saved = (co_await kv.commit(std::move(taking))).has_value();
   }
-  co_await confirm_ownership(kv, bucket);  // It stamps the bucket.
-  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    co_await mend_catalogue(kv, bucket, catalogues[index].group.name);
-  });
-  co_await bring_lock_pass_forward(kv);
-  co_await heal(cluster, std::move(groups));
+  co_await finish_move_to_mirror(parts, false);
   co_return report;
+}
+
+Task<std::optional<AdoptReport>> finish_move_to_mirror(const Collector::Parts& parts, bool dry_run) {
+  auto behind = co_await load<std::vector<std::string>>(parts.kv, kMovingKey);
+  if (!behind.exists()) co_return std::nullopt;
+  const std::vector<Catalogue> catalogues = (co_await load_roots(parts.kv)).catalogues;
+  if (dry_run) co_return describe(catalogues);
+  co_await confirm_ownership(parts.kv, parts.bucket);  // It stamps the bucket.
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    co_await mend_catalogue(parts.kv, parts.bucket, catalogues[index].group.name);
+  });
+  co_await bring_lock_pass_forward(parts.kv);
+  ClusterClient cluster(parts.rpc, parts.directory.addresses());
+  co_await heal(cluster, std::move(behind.value));
+  co_await parts.kv.commit({.changes = {{kMovingKey, std::nullopt}}});
+  co_return describe(catalogues);
 }
 
 }  // namespace varve

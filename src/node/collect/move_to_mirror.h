@@ -9,4 +9,7 @@ namespace varve {
 // this the cluster takes it for an emptied bucket, and ships nothing. If it is cut short, call it again.
 Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, const AdoptRequest& request);
 
+// Ends a move that has made the bucket the cluster's own. Nothing if no such move is under way.
+Task<std::optional<AdoptReport>> finish_move_to_mirror(const Collector::Parts& parts, bool dry_run);
+
 }  // namespace varve

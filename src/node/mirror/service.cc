@@ -278,8 +278,7 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
     co_await drop_kept_catalogues(route_.to, Timestamp::max(), held.group);
   } else if (!held.deleted && (next.timeline.all_since != held.timeline.all_since ||
                                next.timeline.points != held.timeline.points)) {
-    co_await keep_catalogue(route_.to, held,
-                            earliest_and_latest_now(route_.to.store).second + claim_.note().delete_after);
+    co_await keep_catalogue(route_.to, held, earliest_and_latest_now(route_.to.store).second);
   }
   group.is_loaded = false;
   co_await publish_skipping(route_.to, catalogue_series(route_.to, name), held.sequence, next.sequence,
@@ -378,9 +377,9 @@ Task<> Service::audit() {
   for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
   unproven_.clear();
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
+  const Timestamp expired = earliest_and_latest_now(route_.to.store).first - claim_.note().delete_after;
   co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
-    if (part == 0)
-      co_return co_await drop_kept_catalogues(route_.to, earliest_and_latest_now(route_.to.store).first);
+    if (part == 0) co_return co_await drop_kept_catalogues(route_.to, expired);
     const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
     deleted_objects_ += deleted;
   });

@@ -19,7 +19,7 @@ std::string folder_of(const Bucket& bucket, const GroupInfo& group) {
          catalogue_series(bucket, group.name).folder().substr(kCataloguesFolder.size());
 }
 
-Timestamp end_of(const std::string& key) {
+Timestamp start_of(const std::string& key) {
   return Timestamp(Duration(std::strtoll(key.substr(key.rfind('-') + 1).c_str(), nullptr, 16)));
 }
 
@@ -49,9 +49,9 @@ Task<std::optional<Catalogue>> search(Bucket bucket, std::span<const std::string
 
 }  // namespace
 
-Task<> keep_catalogue(Bucket bucket, Catalogue catalogue, Timestamp until) {
+Task<> keep_catalogue(Bucket bucket, Catalogue catalogue, Timestamp since) {
   const std::string key = fmt::format("{}{:016x}-{:016x}", folder_of(bucket, catalogue.group),
-                                      catalogue.sequence, until.time_since_epoch().count());
+                                      catalogue.sequence, since.time_since_epoch().count());
   co_await bucket.store.put(key, {wrap(bucket.key, key, encode(catalogue))}, Urgency::kMetadata);
 }
 
@@ -59,7 +59,7 @@ Task<> drop_kept_catalogues(Bucket bucket, Timestamp time, std::optional<GroupIn
   std::vector<std::string> keys;
   for (ListedObject& object :
        co_await bucket.store.list(only ? folder_of(bucket, *only) : std::string(kFolder))) {
-    if (end_of(object.key) <= time) keys.push_back(std::move(object.key));
+    if (start_of(object.key) <= time) keys.push_back(std::move(object.key));
   }
   if (!keys.empty()) co_await bucket.store.remove(std::move(keys));
 }
@@ -71,8 +71,7 @@ Task<std::optional<Catalogue>> find_kept_catalogue(Bucket bucket, GroupInfo grou
     for (ListedObject& object :
          co_await with_timeout(kListingPatience, "listing", bucket.store.list(folder))) {
       const uint64_t sequence = std::strtoull(object.key.substr(folder.size()).c_str(), nullptr, 16);
-      if (end_of(object.key) > runtime().wall_time())
-        by_era[sequence / kEraLength].push_back(std::move(object.key));
+      by_era[sequence / kEraLength].push_back(std::move(object.key));
     }
   } catch (const Error& error) {  // Any other bucket must be readable without listings.
     spdlog::warn("if this bucket is a mirror, it may still have that moment: {}", error.what());

@@ -6,9 +6,9 @@
 
 namespace varve {
 
-Task<> keep_catalogue(Bucket bucket, Catalogue catalogue, Timestamp until);
+Task<> keep_catalogue(Bucket bucket, Catalogue catalogue, Timestamp since);
 
-// Those that were to be kept until `time`, or less long.
+// Those that have been kept since `time`, or longer.
 Task<> drop_kept_catalogues(Bucket bucket, Timestamp time, std::optional<GroupInfo> only = {});
 
 // The newest that retains that moment. Nothing in a bucket that is no mirror.

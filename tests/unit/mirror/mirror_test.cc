@@ -644,6 +644,51 @@ TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
   });
 }
 
+TEST(Mirror, ALongerDelayKeepsThePointsThatWereDroppedBefore) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g", {});
+    sim::SimStore second(world);
+    const KnownPoint first = co_await site.fill("g", 0);
+    for (uint64_t round = 1; round < 8; ++round) {
+      if (round == 3) co_await shorten_retention(site);
+      co_await site.fill("g", round);
+      co_await site.collect();
+      EXPECT_EQ(co_await mirror_once(store, second, {.delete_after = 1h}), "");
+    }
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    for (int audit = 0; audit < 2; ++audit, co_await sleep_for(2h))
+      EXPECT_EQ(co_await mirror_once(store, second, {.delete_after = 10h}), "");
+    EXPECT_FALSE(co_await is_served(store, first));
+    EXPECT_TRUE(co_await is_served(second, first));
+  });
+}
+
+TEST(Mirror, TheNextAdoptionEndsAMoveThatWasCutShort) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    co_await site.fill("g", 2);
+    co_await point_at(site, second);
+    const auto count_stamps = [&] {
+      return std::ranges::count_if(second.objects(), [](const auto& object) {
+        return object.first.find("stamps") != std::string::npos;
+      });
+    };
+    const AdoptRequest accepting{.accepted_losses = {"g"}};
+    {
+      const auto before = count_stamps();
+      Scope first;
+      first.spawn(deliver(await_job(site.admin, accepting, kPatience), Promise<AdoptReport>()));
+      while (count_stamps() == before) co_await sleep_for(1ms);
+    }
+    co_await point_at(site, second);
+    EXPECT_FALSE((co_await await_job(site.admin, accepting, kPatience)).was_ours);
+    EXPECT_TRUE((co_await await_job(site.admin, accepting, kPatience)).was_ours);
+  });
+}
+
 TEST(Mirror, KeepsAGroupThatCameBackForTheWholeDelayAndCanGiveUpOneThatDidNot) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g");
