@@ -488,7 +488,8 @@ void Auditor::judge() const {
     const bool is_bypassed = restored.is_unproven && may_fall_to_a_bypass(restored.label);
     const bool may_lack = is_bypassed || (restored.is_unproven && may_lack_writes(at(restored.label).window));
     // A node that has just woken may label a tick too early. The image must then fit the label and the point.
-    const Window labelled = at(restored.label).window;
+    Window labelled = at(restored.label).window;
+    labelled.from = std::min(labelled.from, restored.target.sent_by);
     const bool may_part =
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
     Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});

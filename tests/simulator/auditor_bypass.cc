@@ -15,10 +15,11 @@ void Auditor::date_by_last_word(Target& target, const RestoredPoint& point) cons
   if (!std::holds_alternative<Latest>(target.point) || !point.has_silent_host) return;
   target.saved_by = target.window.from;
   for (const Excuses::Bypass& bypass : estate_.excuses.bypasses) {
-    if (bypass.group == group_.name && bypass.ended > point.label)
-      target.saved_by = std::min(target.saved_by, bypass.order.from);
+    if (bypass.group != group_.name || bypass.ended <= point.label) continue;
+    target.saved_by = std::min(target.saved_by, bypass.order.from);
+    if (point.ends_with_late_write) target.sent_by = std::min(target.sent_by, bypass.order.from);
   }
-  target.window.from = std::min(target.window.from, at(point.label).window.from);
+  target.window.from = std::min({target.window.from, at(point.label).window.from, target.sent_by});
 }
 
 }  // namespace varve::sim

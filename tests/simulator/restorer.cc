@@ -7,6 +7,7 @@
 #include "history/relayed_store.h"
 #include "history/restore.h"
 #include "stored/format/bypass_rule.h"
+#include "stored/format/doubts.h"
 
 namespace varve::sim {
 namespace {
@@ -70,7 +71,7 @@ Task<Images> copy_out(World& world, Source& source, Timestamp label) {
 }
 
 // An operator who is refused a moment that will not be proved soon asks for it with `--unproven`.
-Task<Timestamp> resolve_or_insist(Source& source, Point point) {
+Task<Timestamp> resolve_or_insist(Source& source, Point point, bool are_hosts_gone) {
   const auto catalogue = co_await source.catalogue();
   std::optional<Timestamp> time;
   if (const auto* given = std::get_if<Timestamp>(&point)) time = *given;
@@ -81,9 +82,11 @@ Task<Timestamp> resolve_or_insist(Source& source, Point point) {
     co_return co_await resolve_point(source, point);
   } catch (const Error& error) {
     const GroupState& state = source.newest_state();
-    if (error.code() != ErrorCode::kInGap || !time ||
-        point_at_or_before(*time, state, {}, Naming::kByTime) != time ||
-        find_outage(state.unproven_stretches(), *time) == nullptr)
+    const Naming naming = std::holds_alternative<Timestamp>(point) ? Naming::kByTime : Naming::kAny;
+    const std::vector<Outage> doubts =
+        are_hosts_gone ? doubtful_stretches(state) : state.unproven_stretches();
+    if (error.code() != ErrorCode::kInGap || !time || point_at_or_before(*time, state, {}, naming) != time ||
+        find_outage(doubts, *time) == nullptr)
       throw;
   }
   source.accept_unproven();
@@ -103,7 +106,7 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
   Archive archive({is_hurried ? static_cast<ObjectStore&>(nearby) : hedged, estate.key}, kReaderMemory);
   Source source(archive, group, from_store ? nullptr : &estate.admin);
   if (!from_store) source.pin();
-  RestoredPoint restored{co_await resolve_or_insist(source, point)};
+  RestoredPoint restored{co_await resolve_or_insist(source, point, estate.excuses.is_adopted)};
   restored.caveats = caveats_of(source, point, restored.label);
   require(!restored.caveats.is_unproven || source.accepts_unproven(), "{} gives an unproven moment unasked",
           group);
@@ -111,7 +114,11 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
   const std::vector<Outage> unproven = source.newest_state().unproven_stretches();
   if (const Outage* stretch = find_outage(unproven, asked))
     estate.excuses.called_unproven[group].push_back({stretch->from + 1ns, asked});
-  restored.has_silent_host = !silences(source.newest_state()).empty();
+  for (const Silence& silence : silences(source.newest_state())) {
+    restored.has_silent_host = true;
+    restored.ends_with_late_write |=
+        silence.since < silence.written_at && silence.written_at == restored.label;
+  }
   restored.resolved = estate.world.true_time();
   if (!from_store) co_await source.hold(restored.label);
   try {
