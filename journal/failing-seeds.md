@@ -25,3 +25,13 @@ With all fixes in, all eight passed, 705721 too, whose cause had not been touche
 What worked: put the fix behind a test of the simulated time, so that it begins a second before the trouble, and compare the two logs. They must be equal up to there. Even so a fix can change the course before the failure is reached, as in 704384. Only a unit test that fails without the fix settles it, so each cause has one.
 
 Prints draw no random numbers, so they can be added freely. One line for each record in `Leader::sequence`, with the last gap, found 4947 in a minute.
+
+## The sweeps of the fixes
+
+| Commit | Failed | Causes |
+| --- | --- | --- |
+| `eecc067e` | About 1 in 110 | Most: a standby now follows a group without a volume that is being copied, and the judge did not know. 46: a late record hid a bypass whose report every journal then lost. 1166: a fill's refusal had other words than the simulated operator acts on |
+| `9e7ccf46` | About 1 in 90 | The same standbys. 155 and 960: a moment that was asked for as unproven counted as a later point. 404: `latest` stayed at a silent host's last word when another host joined |
+| `13a01338` | 4 of 2,000 | 1224 and 1702: [the product's](bugs/late-writes-label-passes-for-an-exact-time.md). 1139 and 1489: the simulated operator did not give `--unproven` for a bookmark that needed it |
+
+Each change had passed 60 seeds by itself. That finds nothing rarer than 1 in 30.

@@ -36,9 +36,10 @@ bool needs_clock(const Point& point, Timestamp time, const GroupState& state) {
 
 // Writes that arrive late make whole states, but a bookmark or a time among them may be in a bypass.
 bool may_be_in_bypass(const Point& point, Timestamp time, const GroupState& state) {
-  const bool names_an_instant = std::holds_alternative<std::string>(point) || needs_clock(point, time, state);
   return std::ranges::any_of(silences(state), [&](const Silence& silence) {
-    return time != silence.written_at && time > (names_an_instant ? silence.since : silence.whole_until());
+    if (needs_clock(point, time, state)) return time > silence.since;
+    const bool is_bookmark = std::holds_alternative<std::string>(point);
+    return time != silence.written_at && time > (is_bookmark ? silence.since : silence.whole_until());
   });
 }
 

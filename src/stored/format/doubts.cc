@@ -17,7 +17,7 @@ GroupState exact_view(GroupState state) {
   for (const Outage& stretch : unconfirmed_times(state)) insert_stretch(state.mistimed, stretch);
   for (const Silence& silence : silences(state)) {
     if (silence.since < silence.written_at)
-      insert_stretch(state.mistimed, {silence.since, silence.written_at});
+      insert_stretch(state.mistimed, {silence.since, silence.written_at + 1ns});
   }
   return state;
 }

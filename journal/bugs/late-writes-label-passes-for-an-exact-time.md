@@ -1,0 +1,25 @@
+# The label of a late write passed for an exact time
+
+Found by the simulator, once its judge no longer excused moments in a bypass: seeds 1224 and 1702 at `13a01338`.
+
+## How it showed
+
+A host was cut off with a write in its socket, was bypassed, and wrote on. When the network healed, the old write arrived, and was labelled seconds after it was sent. A restore to that very time succeeded, without the writes that the bypass had acknowledged before it.
+
+## Cause
+
+`latest` must have that write, since the log cannot tell that it was never answered. `latest` prints its label, so the rule that refuses times in a silence made an exception for that one nanosecond.
+
+## Fix
+
+The exception is gone for times. `latest` and the write's position still give the moment, as where the clocks cannot place a label.
+
+Holding `latest` back to the host's last promise would have given it a true date. It would also have left saved writes out, when a host comes back from a stall and dies before its next check.
+
+## What is left
+
+Such a `latest` is dated when its host was last heard, which can be inside the bypass. It is a whole moment, from before the bypass. The judge allows that date only if it is a late write's own label.
+
+## Test
+
+`ExactOrRefused.TheLabelOfAWriteThatArrivesInABypassIsNoExactTime`.

@@ -1,0 +1,37 @@
+#include "unit/splitter/unproven.h"
+
+namespace varve::splitter {
+namespace {
+
+TEST(ExactOrRefused, TheLabelOfAWriteThatArrivesInABypassIsNoExactTime) {
+  size_t late = 0;
+  simulate(
+      [&](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        co_await host.protect();
+        co_await sleep_for(1s);
+        host.cut_off();
+        Scope writing;
+        writing.spawn(host.scribble(1));
+        EXPECT_EQ((co_await host.bypass()).at("g").kind, BypassOutcome::Kind::kBypassed);
+        co_await writing.join();
+        const Bytes sent = host.primary->content();
+        co_await host.scribble(3);
+        const Timestamp inside = co_await Estate::moment();
+        host.power_cut();
+        estate.network.heal();
+        co_await sleep_for(5s);
+
+        const Given latest = co_await ask_for(estate, Latest{});
+        if (latest.time < inside) co_return;  // The network has dropped that write.
+        ++late;
+        EXPECT_TRUE(latest.content == sent);
+        EXPECT_TRUE((co_await ask_for(estate, latest.position)).content == sent);
+        EXPECT_EQ(co_await failure_of(ask_for(estate, latest.time)), ErrorCode::kInGap);
+      },
+      {}, 6);
+  EXPECT_GT(late, 0);
+}
+
+}  // namespace
+}  // namespace varve::splitter
