@@ -24,6 +24,7 @@ struct Options {
   bool freeze = false;
   bool yes = false;
   std::string at;
+  ReadingOptions reading;
   std::string kit;
 };
 
@@ -56,7 +57,8 @@ Task<> create(Invocation& invocation, const Options& options) {
   if (!options.at.empty()) {
     const Point point = parse_point(options.at);
     check_name("group", options.group);
-    co_await with_history(invocation, {}, options.group, [&](Source& source) -> Task<> {
+    if (options.reading.accepts_unproven) require_fixed_for_unproven(point);
+    co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
       request.time = co_await resolve_point(source, point);
     });
   }
@@ -147,6 +149,7 @@ const Registration kBookmark([](CLI::App& varve) {
   auto [command, options] = add("create", "Name the present moment of a group, or an earlier one", create);
   command.add_flag("--pin", options.pin, "Keep it until it is unpinned, whatever the retention");
   command.add_option("--at", options.at, "An earlier point, such as -15m")->type_name("POINT");
+  add_unproven_option(command, options.reading.accepts_unproven)->needs("--at");
   command.add_flag("--freeze", options.freeze, "Run the hosts' freeze commands before, and thaw after")
       ->excludes("--at");
   add_examples(command, {"varve bookmark create orders before-upgrade --pin",

@@ -125,7 +125,9 @@ Task<> run(Invocation& invocation, const Options& options) {
   settings.splitter.fills = options.fill || !options.older_fills.empty();
   settings.splitter.accepts_unproven = options.accepts_unproven;
   for (const std::string& from : options.from) {
-    if (options.accepts_unproven) require_fixed_for_unproven(parse_point(from.substr(from.find('@') + 1)));
+    if (!options.accepts_unproven) break;
+    require_fixed_for_unproven(parse_point(from.substr(from.find('@') + 1)));
+    spdlog::warn("{} is taken even if it is unproven, so it may lack acknowledged writes, or be torn", from);
   }
   if (options.fill) create_missing_files(settings.splitter.claims, settings.paths);
   for (const std::string& folder : options.older_fills) take_over_older_fill(folder, settings);

@@ -385,6 +385,7 @@ def test_a_doubtful_moment_is_recovered_only_on_request(lab, make_lab, folder):
     assert "unproven = true" in recover(second, plan, expect=4)["error"]
     plan.write_text(plan.read_text() + "unproven = true")
     assert recover(second, plan)["groups"][0]["unproven"]
+    assert "--unproven" in second.varve("audit").stdout
     assert (second.restore("g@latest") / "v.img").read_bytes().startswith(b"wanted")
 
 

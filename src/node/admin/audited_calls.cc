@@ -6,6 +6,7 @@
 #include "node/admin/report_json.h"
 #include "node/collect/messages.h"
 #include "protocol/bypass_messages.h"
+#include "protocol/digest_messages.h"
 #include "protocol/history_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/order_messages.h"
@@ -63,8 +64,13 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
                            [](auto& request, auto&) { return Deed{"read-history", request.purpose}; });
 
   record<PinOriginRequest>(server, audit, [](auto& request, auto&) {
-    return Deed{"read-history", fmt::format("protect {} from {}/{}@{}", request.user, request.group,
-                                            request.volume, request.point)};
+    return Deed{"read-history",
+                fmt::format("protect {} from {}/{}@{}{}", request.user, request.group, request.volume,
+                            request.point, request.accepts_unproven ? " --unproven" : "")};
+  });
+  record<FindPointRequest>(server, audit, [](auto& request, auto&) {
+    if (!request.accepts_unproven) return Deed{};
+    return Deed{"read-history", fmt::format("protect from {}@{} --unproven", request.group, request.point)};
   });
   record<CreateBookmarkRequest>(server, audit, [=](auto& request, auto& made) {
     if (!request.name.starts_with(bookmark_for_host(""))) return Deed{};
