@@ -28,25 +28,35 @@ Position position_after_loss(Position last_known, Timestamp time) {
   return by_time > last_known + 1 ? by_time : last_known + kPositionJump;
 }
 
-// Lost writes would lie after etcd's note and after their splitter's last record. Such a doubt refuses
-// nothing.
-void await_copies(VolumeState& volume, Timestamp noted) {
+// A copy that has gone back by itself has a prefix of the true log, but for what it has added as the leader,
+// and could not commit. So lost writes lie after etcd's note, and after any splitter's last record in that
+// prefix.
+Timestamp whole_beside_silent_copy(const GroupState& state, const LogEnd& end) {
+  Timestamp until = std::min(end.served_until, state.time);
+  const bool is_leader_lost = end.rests_on.has_value();
+  for (const auto& [id, volume] : (is_leader_lost ? state : end.tail.committed).volumes)
+    until = std::max(until, volume.clean_at);
+  return until;
+}
+
+void await_copies(VolumeState& volume, Timestamp whole_until) {
   if (volume.doubt != Doubt::kNone) return;
   volume.doubt = Doubt::kSlight;
-  volume.doubted_since = std::max(noted, volume.clean_at);
+  volume.doubted_since = std::max(whole_until, volume.clean_at);
   volume.doubt_expires = Timestamp{};
   volume.awaits_copies = true;
 }
 
 // Only the splitter's word, or an operator's, ends it. A host that was given up stays so until it attaches.
 void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered) {
+  const Timestamp whole_until = whole_beside_silent_copy(state, end);
   for (auto& [id, volume] : state.volumes) {
     const auto announced = placement.announced.find(id);
     const bool attached_since =
         announced != placement.announced.end() && announced->second.attachments > state.attachments;
     if (!may_have_a_splitter(volume) && !attached_since) continue;
     if (end.doubt == Doubt::kNone) {
-      await_copies(volume, std::min(end.served_until, state.time));
+      await_copies(volume, whole_until);
       continue;
     }
     volume.awaits_copies = false;
