@@ -30,7 +30,11 @@ Task<> require_restorable(GroupLog& log, Timestamp time, bool is_for_origin) {
   const std::string name = log.group().name;
   for (const Instant deadline = now() + kSettlePatience;;) {
     GroupState state = log.committed();
-    if (is_for_origin) state.judge_only({});
+    if (is_for_origin) {  // Whoever resolved it has judged whether it must wait for a host's word.
+      state.judge_only({});
+      state.withheld.clear();
+      state.volumes.clear();
+    }
     if (!state.first_point || time < *state.first_point || find_outage(state.first_copies, time) != nullptr) {
       throw Error(ErrorCode::kNotRetained,
                   "{0} cannot be restored to the present, as a first copy or a rollback has not ended: see "

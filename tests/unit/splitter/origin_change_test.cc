@@ -1,4 +1,5 @@
 // `protect --from` is one step of all its volumes, and each new request gets a point of its own.
+#include "base/util/units.h"
 #include "origin_rig.h"
 #include "rollback_rig.h"
 
@@ -142,6 +143,26 @@ TEST(OriginChange, ALatestThatLacksOnlyAnotherHostsWritesNeedsNoConsent) {
     EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == present);
   };
   with_two_hosts(body, kGapPolicy);
+}
+
+TEST(OriginChange, AMomentThatWaitsForALostHostIsPinnedIfItIsAccepted) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.protect();
+    hosts.other.kill();
+    co_await sleep_for(2s);
+    co_await hosts.one.scribble(5);
+    const Bytes content = hosts.one.primary->content();
+    const Timestamp moment = co_await Estate::moment();
+    co_await hosts.one.stop();
+    go_back(estate, hosts.one, {});
+    hosts.one.options.claims["g"] = format_time(moment);
+    co_await expect_refused(hosts.one);
+    hosts.one.options.accepts_unproven = true;
+    co_await with_timeout(2min, "the fill", hosts.one.start());
+    EXPECT_TRUE(co_await hosts.one.volume().read(0, content.size()) == content);
+  };
+  simulate(body, kGapPolicy, 1);
 }
 
 TEST(OriginChange, EachNewCloneOfLatestGetsItsOwn) {
