@@ -1,6 +1,7 @@
 // What a GroupState says of its volumes and its moments.
 #include <algorithm>
 
+#include "stored/format/doubts.h"
 #include "stored/format/group_state.h"
 #include "stored/format/outages.h"
 
@@ -56,9 +57,11 @@ bool GroupState::is_protected() const {
 
 std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
   std::map<std::string, EncryptionAlert> live;
+  if (alerts.empty()) return live;
+  const GroupState exact = exact_view(*this);
   for (const auto& [name, alert] : alerts)
     live[name] = {alert.raised,
-                  std::max(before_outages(alert.last_clean), first_point.value_or(Timestamp{}))};
+                  std::max(exact.before_outages(alert.last_clean), first_point.value_or(Timestamp{}))};
   return live;
 }
 
