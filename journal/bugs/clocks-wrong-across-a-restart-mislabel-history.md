@@ -130,7 +130,7 @@ The hosts' objection now goes into the log before the write is labelled, and [it
 The two histories above still leave the same records. Both get the warning, which is true of both, and neither loses a time.
 Nodes that are fast by less than a write's latency are [within the precision of a time](../unconfirmed-times.md#what-precision-a-time-has).
 
-`StoreClock.ThatHadNoSayOnASpellLeavesItsTimesWithAWarning` replaces the known-issue test. The two accepted limits stand.
+`StoreClock.ThatHadNoSayOnASpellLeavesItsTimesRefused` replaces the known-issue test. The two accepted limits stand.
 
 ## A second model's check of unconfirmed times
 

@@ -190,7 +190,7 @@ Task<bool> is_clear_of_skew(Source& source, Point point, Timestamp time, GroupSt
 // Throws if `point` may name another moment than the one that is labelled `time`.
 Task<> check_naming(Source& source, const Catalogue& catalogue, Point point, Timestamp time,
                     GroupState state) {
-  if (source.accepts_unproven()) co_return;
+  if (source.accepts_unproven() || std::holds_alternative<Latest>(point)) co_return;
   state = co_await wait_until_judged(source, point, time, std::move(state));
   std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
   if (refusal && co_await is_clear_of_skew(source, point, time, state)) refusal.reset();

@@ -1,5 +1,7 @@
 #include "stored/format/bypass_rule.h"
 
+#include "stored/format/clock_readings.h"
+
 namespace varve {
 namespace {
 
@@ -12,6 +14,12 @@ void hold(VolumeState& volume, Timestamp after) {
 
 Timestamp promised_until(const VolumeState& volume) {
   return volume.no_bypass_until.value_or(volume.clean_at + kWaitBeforeBypass);
+}
+
+// The host counts a promise on its own clock. So once the log's has stepped back, only its last word holds.
+Timestamp cut_at_step(const GroupState& state, const VolumeState& volume, Timestamp promised) {
+  const std::optional<Timestamp> step = first_step_back(state, promised - kWaitBeforeBypass - 1s);
+  return step ? std::min(promised, std::max(*step, volume.clean_at)) : promised;
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timesta
     Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
     // A move to another host counts as hearing it, so only its last write is known to come before.
     if (!volume.former_host.empty()) earliest = std::min(earliest, volume.written_at);
-    earliest = volume.no_bypass_until.value_or(earliest);
+    if (volume.no_bypass_until) earliest = cut_at_step(state, volume, *volume.no_bypass_until);
     hold(volume, std::min(std::max(bypassed_at, earliest), state.time - 1ns));
   }
   if (state.one_splitter_since) state.one_splitter_since = state.time;
@@ -72,7 +80,7 @@ std::vector<Silence> silences(const GroupState& state) {
   for (const auto& [id, volume] : state.volumes) {
     Silence& silence = by_splitter[volume.splitter];
     silence.splitter = volume.splitter;
-    silence.since = std::max(silence.since, promised_until(volume));
+    silence.since = std::max(silence.since, cut_at_step(state, volume, promised_until(volume)));
     silence.written_at = std::max(silence.written_at, volume.written_at);
     if (volume.may_bypass && volume.phase != VolumePhase::kFirstCopy) silence.host = volume.awaited_host();
   }

@@ -187,6 +187,10 @@ TEST(EmptyBucket, APackThatItTookAndNoPointNeedsIsNoLoss) {
     site.hook = {};
     co_await sleep_for(3s);
     site.start(leader);
+    // This rig's host never vouches, so only that node's word ends the doubt.
+    while (
+        !(co_await site.admin.call_leader("g", LogStatusRequest{}, 30s)).state.unproven_stretches().empty())
+      co_await sleep_for(100ms);
     co_await site.ship("g");
 
     co_await site.expect_exact(first);

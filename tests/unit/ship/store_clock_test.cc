@@ -113,7 +113,8 @@ class Witnesses {
       const Timestamp time = co_await resolve_point(source, point);
       answer.is_exact = caveats_of(source, point, time).warnings.empty();
     } catch (const Error& error) {
-      EXPECT_TRUE(std::string_view(error.what()).starts_with("the nodes' clocks")) << error.what();
+      const std::string_view why = error.what();
+      EXPECT_TRUE(why.starts_with("the nodes' clocks") || why.starts_with("that time is unconfirmed")) << why;
       answer.is_served = false;
     }
     answer.has_waited = now() - began > 300ms;
@@ -359,7 +360,7 @@ TEST(StoreClock, SpeaksForAnEarlierLeaderThatHeardOnlyTheHosts) {
   }
 }
 
-TEST(StoreClock, ThatHadNoSayOnASpellLeavesItsTimesWithAWarning) {
+TEST(StoreClock, ThatHadNoSayOnASpellLeavesItsTimesRefused) {
   for (const Duration error : {-15000ms, -300ms, -40ms, 40ms, 300ms, 15000ms}) {
     for (const int writes : {1, 2}) {
       SCOPED_TRACE(fmt::format("{} s, {} writes", to_seconds(error), writes));
@@ -370,7 +371,7 @@ TEST(StoreClock, ThatHadNoSayOnASpellLeavesItsTimesWithAWarning) {
         const Timestamp wrong = co_await test.work(0s) + error / 2;  // Between the last write and its label.
         co_await test.restart_with({});
         const Timestamp after = co_await test.work();
-        EXPECT_FALSE((co_await test.ask_for(wrong)).is_exact);
+        EXPECT_FALSE((co_await test.ask_for(wrong)).is_served);
         for (const Timestamp right : {before, after}) EXPECT_TRUE((co_await test.ask_for(right)).is_exact);
       });
     }

@@ -51,7 +51,7 @@ TEST(Check, ItWaitsForObjectsThatAreAway) {
 
 TEST(Check, WhatHistoryHasLostForGoodIsCopiedFromTheDisk) {
   during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
-    co_await host.volume().read(kFar, 1);
+    co_await host.volume().read(kFar + (50 * kKiB), 1);
     first = co_await Estate::moment();
     co_await host.stop();
     co_await take_packs_away(estate);
@@ -76,7 +76,7 @@ TEST(Check, ItWaitsForASectorThatCannotBeRead) {
 TEST(Check, AWriteOverSuchASectorLeavesTheEarlierMomentsUnproven) {
   during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
     host.primary->bad_sector = {kFar + (100 * kKiB), 512};
-    co_await host.volume().read(kFar, 1);
+    co_await host.volume().read(kFar + (50 * kKiB), 1);
     first = co_await Estate::moment();
     co_await host.volume().write(host.primary->bad_sector.offset, estate.noise(512));
     host.is_held = false;
