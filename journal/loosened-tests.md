@@ -389,7 +389,7 @@ That reader then changed two of the simulator's judges, and nobody else has read
 ## Changes after 0.4.0
 
 A model that had written none of them read every change to a test, a judge or a planted bug since `aa796c99`. It built nothing, and ran no seed, unit test or planted bug.
-No seed was changed. It found no change that lets wrong bytes pass for exact. But several let a needless refusal pass, so **no judge shows yet that refusals are rare**.
+No seed was changed. It found no change that lets wrong bytes pass for exact. But one lets a wrong date pass, and several a needless refusal, so **no judge shows yet that refusals are rare**.
 
 It compared each case in `tests/known_issues` with its tester's original, by syntax tree. They differ only in imports, and in two lambdas that became functions.
 
@@ -404,6 +404,8 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 | The unit tests' `Estate::restore` asks again with `--unproven` | It compares bytes as before, and a doubt cannot pass for a gap. But a test that a moment restores now passes where a user is refused. Only the other readers, such as `unproven.h`, tell the two apart |
 | `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` | The old test forbade ever calling that moment exact. Now it is exact until it is lost, and its bytes are compared. But the refusal is asked for only after a new wait of a minute |
 | `Doubt.ASplitterThatCannotKnowItsLastWrite...` takes its time while the nodes are down | It asks nothing of the old time, between their start and the host's |
+| A `latest` that ends with a late write may be dated inside a bypass | It is given unasked, with a time at which the disk held more. Its bytes must still be one moment of all volumes, with every write from before the bypass |
+| `NEED_NOT_OPEN` lets the round's new keys stay out of the fixtures | Harmless for `successor-door` and `locks/bucket`. But expired moments need `mirror/kept/`, and `collection/kept/` and `revocations-partial` guard by their names. No test shows that a later release still heeds them |
 
 ### Accepted
 
@@ -412,7 +414,7 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 | A standstill may refuse times from before its node was slowed ([seed 705187](failing-seeds.md)) | It excuses only refusals of times, in the groups that this node leads. It is wider than needed, by up to a slow spell, since it never asks whether the node did read a clock |
 | `Doubt`, `Withheld`, `Bypass`, `Salvage`, and the system tests of doubts, giving up, trials, disputes and bypasses | They asserted a warning. They now ask for the refusal, and for the same bytes on request |
 | Two `KnownIssue` tests became ordinary ones | They now must pass. That of a blackout also demands a refusal where nothing was lost, since Varve cannot tell |
-| The simulator's moments in a bypass | Stricter: none is served unasked. One that is asked for need only be a prefix of the log |
+| The simulator's moments in a bypass | Stricter: none is served unasked, but for that late write. One that is asked for need only be a prefix of the log |
 | A silent host's `latest` may be dated earlier | Each volume must still have every write that was saved before the request, or before a bypass |
 | The mover accepts the origin's byte at a flaw that nobody read. `Origin` tests read the flaw first | Such a moment is what the application saw. The final audit still forbids it, unless the check lost its map. These tests rely on an open bug: an unchecked range is served |
 | `Origin.ACheckThatNeverEndedProvesNothing` wants a doubt, not a gap | Only a byte that differs may fail a check. The moment is refused either way |
@@ -423,6 +425,14 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 | A resumed recovery starts its application once. Reloads do not outlast a cancel. A revoked node needs `--trust-again` | Each asserted a bug, and the opposite is now asserted |
 | `Standby.MovesOnlyTheChangesAndReadsNoDisk` | Stricter for the images, of which it allows no read. Reads of the redo have no bound any more |
 | A standby's wrong `--onto` runs with `--once` | One group's trouble must not end a service. The error is the same |
-| The upgrade's tests start from 0.4.0, but three from 0.3.0 | Those need states that only 0.3.0 makes. No test upgrades a fill that 0.4.0 began |
-| Four planted bugs follow their code | Each plants the same mistake, by reading. `believe-a-claim` now skips the comparison, where it ignored the result |
+| The upgrade's tests start from 0.4.0, but three from 0.3.0 | Those need states that only 0.3.0 makes. No test upgrades a fill that 0.4.0 began, so the reader tried it (below) |
+| Five planted bugs follow their code | Each plants the same mistake, by reading. `believe-a-claim` now skips the comparison, where it ignored the result |
 | `AsIfRelayed` keeps an error's code; the stand-ins for MinIO, etcd and a standby's disk; the upgrade's witness; the protocol's number | Set-up only, or harsher |
+| The simulator's standby may lack a volume, or be ahead of `latest` | It must say so, and the final log must have that first copy open then; a run that ends in an adoption skips the second half. It may be ahead only then, or with the same bytes |
+| A moment that was asked for as unproven is no later point than a held-back `latest`. More bookmarks are asked for so | `latest` never gives such a moment. Their bytes are judged |
+| `test_a_test_changes_neither_production_nor_the_standby` waits for a line, not its file. The test of a lost site waits for the check before its rollback | The first raced. A rollback is now refused during a check |
+| The new test of a primary on FUSE has 4 rounds, not 64 | Its writes are now delayed, so that reads overtake them, and it also asserts the cause |
+| CI builds the earlier releases sooner, and runs two fixed cases | It still runs 2,000 seeds. The other fixed cases run only with `scripts/known-issues --fixed` |
+
+The reader upgraded a fill of 0.4.0 once while it ran, and four times after a kill. Its disk lost no write. Once `latest` lacked the last write, and the script had dropped the restore's messages.
+With a slow store that repeated: `latest` was held back, with its warning, until the disk had been compared, and then had the write. Meanwhile `status` said `protected`, and asked for no attention.
