@@ -12,7 +12,7 @@ A host was cut off with a write in its socket, was bypassed, and wrote on. When 
 
 ## Fix
 
-The exception is gone for times. `latest` and the write's position still give the moment, as where the clocks cannot place a label.
+The exception is gone for times. `latest` and the write's position still give the moment, as where the clocks cannot place a label. The next sweep showed that `status` still gave that label as `shipped_until`, in seeds 30 and 248 of `0f0afee9`. It now gives the end of the promise.
 
 Holding `latest` back to the host's last promise would have given it a true date. It would also have left saved writes out, when a host comes back from a stall and dies before its next check.
 

@@ -4,6 +4,7 @@
 #include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/doubts.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -17,6 +18,13 @@ constexpr Duration kLongestSilence = 5s;
 // The newest moment by which a log at `state` has given back all that was saved.
 std::optional<Timestamp> covered_until(const GroupState& state) {
   return state.volumes.empty() ? state.time : newest_point(state);
+}
+
+// The label of a write that arrived in its host's silence is a point, but cannot be named as a time.
+std::optional<Timestamp> newest_exact_time(const GroupState& state) {
+  GroupState view = exact_view(state);
+  for (const Silence& silence : silences(state)) insert_stretch(view.withheld[""], {silence.since});
+  return newest_point(view);
 }
 
 // Whether it has given back all that was saved by `wanted`. A splitter that has stopped cleanly holds later
@@ -99,7 +107,7 @@ Task<ShipStatus> GroupShipper::status() {
   const auto& published = catalogue_.published();
   const std::optional<Duration> behind = lag();
   co_return ShipStatus{.lag = behind ? std::optional(std::max(*behind, Duration{})) : std::nullopt,
-                       .shipped_until = published ? newest_exact_point(published->state) : std::nullopt,
+                       .shipped_until = published ? newest_exact_time(published->state) : std::nullopt,
                        .backlog_bytes = backlog_bytes(),
                        .write_rate = written_.rate(),
                        .drain_rate = drained_.rate(),
