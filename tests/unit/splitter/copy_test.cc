@@ -1,4 +1,5 @@
 #include "estate.h"
+#include "next_checkpoint.h"
 
 namespace varve::splitter {
 namespace {
@@ -145,7 +146,11 @@ TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
     host.primary->tamper(make_write(0, estate.noise(8 * kMiB)));
     host.options.copy_rate = 256 * kKiB;
     co_await host.start();
-    co_await sleep_for(27s);  // The last checkpoint, at most 10 s old, has over half of the copy.
+    const Instant began = now();
+    while (now() - began < 18s) {  // Then the last checkpoint has over half of the copy.
+      co_await with_timeout(10500ms, "a checkpoint", wait_for_checkpoint(host));
+    }
+    co_await sleep_for(3s);
     co_await host.scribble(50);
     const Bytes before = host.primary->content();
     host.power_cut();
