@@ -27,10 +27,11 @@ NEED_NOT_OPEN = {
     "roll-call/answer",
     "mirror/notes/SEQUENCE",  # These two lie in a second bucket, and no point needs them.
     "mirror/moved",
-    "mirror/kept/GROUP/SEQUENCE-UNTIL",  # It lies there too, and is a catalogue like those that are held.
+    "mirror/kept/GROUP/SEQUENCE-SINCE",  # It lies there too, and is a catalogue like those that are held.
     "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these three reads them.
     "upgrade/VERSION/groups/NAME",
     "successor-door",
+    "moving",  # It lasts while `adopt` moves to a mirror, and is only a list of names.
     "locks/bucket",  # Any other text makes a pass renew every lock. The lab's store has no versions.
     "collection/kept/packs/ID",  # These two say all by being there.
     "revocations-partial",
