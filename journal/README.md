@@ -24,27 +24,34 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 14 | 1 | 2 | 137 |
-| [Wrong answers](#wrong-answers) | 16 | 6 | 3 | 122 |
-| [Access](#access) | 3 | 6 | 0 | 32 |
-| [Hangs and outages](#hangs-and-outages) | 14 | 6 | 1 | 125 |
-| [The rest](#the-rest) | 16 | 1 | 2 | 72 |
+| [Lost data](#lost-data) | 21 | 1 | 2 | 148 |
+| [Wrong answers](#wrong-answers) | 17 | 6 | 3 | 130 |
+| [Access](#access) | 5 | 6 | 0 | 33 |
+| [Hangs and outages](#hangs-and-outages) | 25 | 6 | 1 | 135 |
+| [The rest](#the-rest) | 24 | 1 | 2 | 77 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
+| [adoption-drops-what-absent-nodes-hold](bugs/adoption-drops-what-absent-nodes-hold.md) | [Open](../docs/known-issues.md#lost-data) |
+| [backdated-markers-defeat-as-of](bugs/backdated-markers-defeat-as-of.md) | [Open](../docs/known-issues.md#lost-data) |
 | [dead-tcp-client-overwrites-a-later-write](bugs/dead-tcp-client-overwrites-a-later-write.md) | [Open](../docs/known-issues.md#lost-data) |
 | [etcd-override-is-unchecked](bugs/etcd-override-is-unchecked.md) | [Open](../docs/known-issues.md#lost-data) |
+| [etcd-start-miscounts-a-changing-member](bugs/etcd-start-miscounts-a-changing-member.md) | [Open](../docs/known-issues.md#lost-data) |
 | [every-copy-reverted-is-called-exact](bugs/every-copy-reverted-is-called-exact.md) | [Open](../docs/known-issues.md#lost-data) |
-| [fill-overwrites-an-acknowledged-write](bugs/fill-overwrites-an-acknowledged-write.md) | [Open](../docs/known-issues.md#lost-data) |
-| [longer-delay-does-not-keep-a-mirrors-dropped-moments](bugs/longer-delay-does-not-keep-a-mirrors-dropped-moments.md) | [Open](../docs/known-issues.md#lost-data) |
+| [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Open](../docs/known-issues.md#lost-data) |
+| [locks-on-seaweedfs-keep-no-past](bugs/locks-on-seaweedfs-keep-no-past.md) | [Open](../docs/known-issues.md#lost-data) |
 | [lost-segment-reaches-back-to-a-checkpoint](bugs/lost-segment-reaches-back-to-a-checkpoint.md) | [Open](../docs/known-issues.md#lost-data) |
 | [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | [Open](../docs/known-issues.md#lost-data) |
+| [mirrors-kept-moments-are-hard-to-reach](bugs/mirrors-kept-moments-are-hard-to-reach.md) | [Open](../docs/known-issues.md#lost-data) |
+| [new-writes-lean-on-a-rotten-base](bugs/new-writes-lean-on-a-rotten-base.md) | [Open](../docs/known-issues.md#lost-data) |
 | [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | [Open](../docs/known-issues.md#lost-data) |
+| [rebuild-needs-writes-that-no-journal-has](bugs/rebuild-needs-writes-that-no-journal-has.md) | [Open](../docs/known-issues.md#lost-data) |
 | [rejecting-firewall-fools-the-barrier](bugs/rejecting-firewall-fools-the-barrier.md) | [Open](../docs/known-issues.md#lost-data) |
 | [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | [Open](../docs/known-issues.md#lost-data) |
 | [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | [Open](../docs/known-issues.md#lost-data) |
+| [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Open](../docs/known-issues.md#lost-data) |
 | [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | [Open](../docs/known-issues.md#lost-data) |
 | [store-without-multipart-ships-to-the-wrong-disk](bugs/store-without-multipart-ships-to-the-wrong-disk.md) | [Open](../docs/known-issues.md#lost-data) |
 | [twice-healed-pack-loses-an-older-version](bugs/twice-healed-pack-loses-an-older-version.md) | [Open](../docs/known-issues.md#lost-data) |
@@ -82,6 +89,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [default-export-becomes-another-volume](bugs/default-export-becomes-another-volume.md) | Fixed |
 | [delayed-standby-goes-back-to-an-old-pin](bugs/delayed-standby-goes-back-to-an-old-pin.md) | Fixed |
 | [deleted-clones-fill-overwrites-a-reused-disk](bugs/deleted-clones-fill-overwrites-a-reused-disk.md) | Fixed |
+| [deletion-during-a-rollback-leaves-half-a-disk](bugs/deletion-during-a-rollback-leaves-half-a-disk.md) | Fixed |
 | [deletion-ends-a-running-restore](bugs/deletion-ends-a-running-restore.md) | Fixed |
 | [denied-pack-is-never-named-or-healed](bugs/denied-pack-is-never-named-or-healed.md) | Fixed |
 | [device-put-back-with-dd-is-rolled-forward-over](bugs/device-put-back-with-dd-is-rolled-forward-over.md) | Fixed |
@@ -94,6 +102,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [failover-during-an-added-volumes-first-copy](bugs/failover-during-an-added-volumes-first-copy.md) | Fixed |
 | [fill-from-latest-drops-saved-writes-in-silence](bugs/fill-from-latest-drops-saved-writes-in-silence.md) | Fixed |
 | [fill-is-stranded-by-a-handover](bugs/fill-is-stranded-by-a-handover.md) | Fixed |
+| [fill-overwrites-an-acknowledged-write](bugs/fill-overwrites-an-acknowledged-write.md) | Fixed |
 | [fill-takes-the-old-disk-for-its-target](bugs/fill-takes-the-old-disk-for-its-target.md) | Fixed |
 | [fill-trusts-its-state-folder](bugs/fill-trusts-its-state-folder.md) | Fixed |
 | [fill-undoes-writes-of-a-client-that-reconnects](bugs/fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
@@ -108,11 +117,14 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [history-is-left-unlocked-after-a-move-to-the-mirror](bugs/history-is-left-unlocked-after-a-move-to-the-mirror.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bugs/hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [hollowed-pack-goes-to-an-empty-store](bugs/hollowed-pack-goes-to-an-empty-store.md) | Fixed |
+| [idle-volume-cuts-saved-writes-off-latest](bugs/idle-volume-cuts-saved-writes-off-latest.md) | Fixed |
+| [interrupted-move-leaves-new-points-spoiled](bugs/interrupted-move-leaves-new-points-spoiled.md) | Fixed |
 | [interrupted-unpin-undoes-an-operators-pin](bugs/interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bugs/io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bugs/late-adopt-as-of-hides-new-history.md) | Fixed |
 | [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | Fixed |
 | [long-fill-goes-on-over-a-target-that-lost-writes](bugs/long-fill-goes-on-over-a-target-that-lost-writes.md) | Fixed |
+| [longer-delay-does-not-keep-a-mirrors-dropped-moments](bugs/longer-delay-does-not-keep-a-mirrors-dropped-moments.md) | Fixed |
 | [longer-keep-all-drops-thinned-points](bugs/longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bugs/lost-state-directory-drops-saved-writes.md) | Fixed |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
@@ -125,6 +137,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bugs/move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bugs/new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
+| [ninth-change-of-a-primary-drops-a-pin](bugs/ninth-change-of-a-primary-drops-a-pin.md) | Fixed |
+| [ninth-change-of-a-primary-ends-the-eighths-pin](bugs/ninth-change-of-a-primary-ends-the-eighths-pin.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bugs/node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-bypass-voids-another-hosts-points-at-failback](bugs/old-bypass-voids-another-hosts-points-at-failback.md) | Fixed |
@@ -138,6 +152,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [pack-with-gzip-is-not-rebuilt](bugs/pack-with-gzip-is-not-rebuilt.md) | Fixed |
 | [paused-etcd-member-needs-no-witness](bugs/paused-etcd-member-needs-no-witness.md) | Fixed |
 | [paused-node-replays-an-old-command](bugs/paused-node-replays-an-old-command.md) | Fixed |
+| [pinned-way-back-was-already-thinned](bugs/pinned-way-back-was-already-thinned.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bugs/power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [reader-beside-a-device-undoes-writes](bugs/reader-beside-a-device-undoes-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bugs/readers-that-start-together-lose-their-moments.md) | Fixed |
@@ -158,9 +173,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [restart-forgets-damage-that-the-scrub-found](bugs/restart-forgets-damage-that-the-scrub-found.md) | Fixed |
 | [restart-of-nodes-hides-a-direct-write](bugs/restart-of-nodes-hides-a-direct-write.md) | Fixed |
 | [restoring-a-host-voids-a-pinned-bookmark](bugs/restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
+| [resume-forgets-a-start-once-the-splitters-service-restarts](bugs/resume-forgets-a-start-once-the-splitters-service-restarts.md) | Fixed |
 | [resume-starts-a-running-application-again](bugs/resume-starts-a-running-application-again.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bugs/retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bugs/retire-voids-other-hosts-shipped-writes.md) | Fixed |
+| [retiring-a-volume-drops-its-pinned-way-back](bugs/retiring-a-volume-drops-its-pinned-way-back.md) | Fixed |
 | [reverted-node-reuses-shipped-positions](bugs/reverted-node-reuses-shipped-positions.md) | Fixed |
 | [roll-forward-over-a-direct-write](bugs/roll-forward-over-a-direct-write.md) | Fixed |
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bugs/rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
@@ -187,6 +204,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [unwritten-fill-overwrites-another-disk](bugs/unwritten-fill-overwrites-another-disk.md) | Fixed |
 | [wait-filled-passes-before-a-clones-device-has-begun](bugs/wait-filled-passes-before-a-clones-device-has-begun.md) | Fixed |
 | [writes-shipped-to-a-briefly-empty-store-are-lost](bugs/writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
+| [wrong-clock-ends-the-pin-on-a-way-back](bugs/wrong-clock-ends-the-pin-on-a-way-back.md) | Fixed |
 | [zeroed-range-comes-back-on-a-device](bugs/zeroed-range-comes-back-on-a-device.md) | Fixed |
 
 ## Wrong answers
@@ -194,11 +212,10 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [bypass-that-0-4-0-recorded-is-called-whole](bugs/bypass-that-0-4-0-recorded-is-called-whole.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [console-drops-a-bookmarks-warning](bugs/console-drops-a-bookmarks-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [console-moves-a-picked-bookmark](bugs/console-moves-a-picked-bookmark.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [console-restores-a-bookmark-in-a-gap](bugs/console-restores-a-bookmark-in-a-gap.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [fast-clocks-pass-once-the-leaders-is-mended](bugs/fast-clocks-pass-once-the-leaders-is-mended.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [frozen-bookmark-skips-a-host-that-has-not-read-its-hooks](bugs/frozen-bookmark-skips-a-host-that-has-not-read-its-hooks.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
@@ -207,7 +224,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [outvoted-clocks-give-other-writes](bugs/outvoted-clocks-give-other-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [stale-announcement-is-replayed](bugs/stale-announcement-is-replayed.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [standby-only-warns-of-an-uncounted-device](bugs/standby-only-warns-of-an-uncounted-device.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [unnamed-volume-ends-a-change-of-origin](bugs/unnamed-volume-ends-a-change-of-origin.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [wrong-disk-is-served](bugs/wrong-disk-is-served.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
@@ -227,15 +246,20 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [bisect-names-a-moment-that-never-passed](bugs/bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [bypassed-moments-are-served](bugs/bypassed-moments-are-served.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bugs/change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
+| [clock-step-stretches-a-promise-over-a-bypass](bugs/clock-step-stretches-a-promise-over-a-bypass.md) | Fixed |
 | [clocks-wrong-in-two-steps-mislabel-history](bugs/clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [clone-serves-a-used-disk-that-was-busy-at-first](bugs/clone-serves-a-used-disk-that-was-busy-at-first.md) | Fixed |
 | [console-downloads-a-remade-bookmark](bugs/console-downloads-a-remade-bookmark.md) | Fixed |
+| [console-drops-a-bookmarks-warning](bugs/console-drops-a-bookmarks-warning.md) | Fixed |
+| [console-moves-a-picked-bookmark](bugs/console-moves-a-picked-bookmark.md) | Fixed |
 | [console-picks-another-moment](bugs/console-picks-another-moment.md) | Fixed |
+| [console-restores-a-bookmark-in-a-gap](bugs/console-restores-a-bookmark-in-a-gap.md) | Fixed |
 | [copied-stale-disk-becomes-latest](bugs/copied-stale-disk-becomes-latest.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bugs/dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
 | [deleted-group-returns-after-adopt](bugs/deleted-group-returns-after-adopt.md) | Fixed |
 | [deleted-groups-leader-answers-to-its-name](bugs/deleted-groups-leader-answers-to-its-name.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bugs/deposed-leader-hides-a-gap-from-readers.md) | Fixed |
+| [diff-from-a-mirrors-kept-moment-takes-an-old-latest](bugs/diff-from-a-mirrors-kept-moment-takes-an-old-latest.md) | Fixed |
 | [diff-leaves-out-ranges](bugs/diff-leaves-out-ranges.md) | Fixed |
 | [diff-lists-a-volume-that-was-protected-again-twice](bugs/diff-lists-a-volume-that-was-protected-again-twice.md) | Fixed |
 | [disks-pass-unchecked](bugs/disks-pass-unchecked.md) | Fixed |
@@ -264,6 +288,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-record-takes-a-bypasss-warning-away](bugs/late-record-takes-a-bypasss-warning-away.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bugs/latest-is-an-earlier-runs-moment.md) | Fixed |
 | [live-leader-without-etcd-hides-its-gap](bugs/live-leader-without-etcd-hides-its-gap.md) | Fixed |
+| [live-old-splitter-lets-a-fill-tear-its-group](bugs/live-old-splitter-lets-a-fill-tear-its-group.md) | Fixed |
 | [lone-start-and-a-clock-step-hide-the-gap](bugs/lone-start-and-a-clock-step-hide-the-gap.md) | Fixed |
 | [lost-copy-ends-its-gap](bugs/lost-copy-ends-its-gap.md) | Fixed |
 | [lost-rollback-goes-to-another-moment](bugs/lost-rollback-goes-to-another-moment.md) | Fixed |
@@ -275,6 +300,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [mount-shows-a-dead-file-system-under-lvm](bugs/mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bugs/mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bugs/native-aio-write-goes-unseen.md) | Fixed |
+| [new-file-with-the-old-inode-passes-for-the-primary](bugs/new-file-with-the-old-inode-passes-for-the-primary.md) | Fixed |
 | [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bugs/one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-answer-sets-the-time](bugs/one-slow-answer-sets-the-time.md) | Fixed |
@@ -338,6 +364,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [unread-page-hides-the-age-of-a-change](bugs/unread-page-hides-the-age-of-a-change.md) | Fixed |
 | [upgrade-serves-moments-of-a-stopped-gap-host](bugs/upgrade-serves-moments-of-a-stopped-gap-host.md) | Fixed |
 | [waiting-client-is-told-of-an-empty-volume](bugs/waiting-client-is-told-of-an-empty-volume.md) | Fixed |
+| [write-in-the-second-of-a-stop-is-missed](bugs/write-in-the-second-of-a-stop-is-missed.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bugs/write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bugs/writes-made-alone-lose-their-gap.md) | Fixed |
 
@@ -347,6 +374,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | --- | --- |
 | [any-host-can-deny-other-groups-restores](bugs/any-host-can-deny-other-groups-restores.md) | [Open](../docs/known-issues.md#access) |
 | [clone-grant-cannot-be-withdrawn](bugs/clone-grant-cannot-be-withdrawn.md) | [Open](../docs/known-issues.md#access) |
+| [restore-of-all-groups-names-none](bugs/restore-of-all-groups-names-none.md) | [Open](../docs/known-issues.md#access) |
+| [revoked-node-is-renewed-while-no-node-answers](bugs/revoked-node-is-renewed-while-no-node-answers.md) | [Open](../docs/known-issues.md#access) |
 | [rolled-back-bucket-is-not-detected](bugs/rolled-back-bucket-is-not-detected.md) | [Open](../docs/known-issues.md#access) |
 | [etcd-member-without-its-companion-admits-the-revoked](bugs/etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [failing-listings-stop-revocations](bugs/failing-listings-stop-revocations.md) | [Fixed in part](../docs/known-issues.md#access) |
@@ -355,6 +384,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [revoked-node-keeps-etcd](bugs/revoked-node-keeps-etcd.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [withheld-revocation-list-is-never-read-again](bugs/withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [audit-entries-die-with-their-node](bugs/audit-entries-die-with-their-node.md) | Fixed |
+| [audit-log-keeps-the-arguments-of-bisects-test](bugs/audit-log-keeps-the-arguments-of-bisects-test.md) | Fixed |
 | [clone-on-another-host-is-not-audited](bugs/clone-on-another-host-is-not-audited.md) | Fixed |
 | [dead-token-returns-with-its-name](bugs/dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bugs/denied-lock-rule-reads-as-no-lock.md) | Fixed |
@@ -392,19 +422,30 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [adopt-can-fence-a-live-site](bugs/adopt-can-fence-a-live-site.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [dead-host-and-dead-node-hold-a-slow-groups-latest-back](bugs/dead-host-and-dead-node-hold-a-slow-groups-latest-back.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [dead-host-holds-a-newcomers-latest](bugs/dead-host-holds-a-newcomers-latest.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [drain-never-ends-beside-an-open-gap](bugs/drain-never-ends-beside-an-open-gap.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [failover-in-a-rollback-waits-for-the-check](bugs/failover-in-a-rollback-waits-for-the-check.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [fill-of-many-tiny-volumes-crawls](bugs/fill-of-many-tiny-volumes-crawls.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [grey-failures-still-cost-seconds](bugs/grey-failures-still-cost-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [hung-state-directory-holds-a-gap-group](bugs/hung-state-directory-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [later-group-takes-the-first-ones-room](bugs/later-group-takes-the-first-ones-room.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [move-refuses-a-mirror-from-before-an-adoption](bugs/move-refuses-a-mirror-from-before-an-adoption.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [no-bypass-after-a-reboot](bugs/no-bypass-after-a-reboot.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [node-death-while-etcd-is-down-stops-writes](bugs/node-death-while-etcd-is-down-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [one-fast-clock-fails-every-restore](bugs/one-fast-clock-fails-every-restore.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [power-cut-with-a-dead-machine-keeps-etcd-down](bugs/power-cut-with-a-dead-machine-keeps-etcd-down.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [printed-protect-is-refused-for-a-retired-volume](bugs/printed-protect-is-refused-for-a-retired-volume.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [recover-refuses-sound-disks](bugs/recover-refuses-sound-disks.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [recover-refuses-data-after-long-zeros](bugs/recover-refuses-data-after-long-zeros.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [replacement-beside-a-hung-fill-pauses-other-volumes](bugs/replacement-beside-a-hung-fill-pauses-other-volumes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [replacement-refuses-some-disks-too-late](bugs/replacement-refuses-some-disks-too-late.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [restart-before-a-reload-stops-writes](bugs/restart-before-a-reload-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [restarted-splitter-forgets-new-nodes](bugs/restarted-splitter-forgets-new-nodes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [standbys-room-is-not-reserved](bugs/standbys-room-is-not-reserved.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [upgrade-misjudges-two-cases](bugs/upgrade-misjudges-two-cases.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [half-closed-client-is-dropped-unanswered](bugs/half-closed-client-is-dropped-unanswered.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bugs/large-writes-deadlock-two-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
@@ -416,6 +457,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [adopt-as-of-fails-on-seaweedfs](bugs/adopt-as-of-fails-on-seaweedfs.md) | Fixed |
 | [adopt-fences-a-live-owner-whose-label-is-lost](bugs/adopt-fences-a-live-owner-whose-label-is-lost.md) | Fixed |
 | [adopt-refuses-a-rotten-label-without-its-spare](bugs/adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
+| [alert-names-a-clean-moment-that-is-refused](bugs/alert-names-a-clean-moment-that-is-refused.md) | Fixed |
 | [another-users-knocks-hold-up-a-bypass](bugs/another-users-knocks-hold-up-a-bypass.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bugs/bad-sector-wedges-a-rollback.md) | Fixed |
 | [bisect-names-a-moment-that-cannot-be-restored](bugs/bisect-names-a-moment-that-cannot-be-restored.md) | Fixed |
@@ -442,6 +484,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [failed-replacement-opens-a-gap](bugs/failed-replacement-opens-a-gap.md) | Fixed |
 | [failed-rollbacks-use-up-the-promises](bugs/failed-rollbacks-use-up-the-promises.md) | Fixed |
 | [failed-take-back-forgets-every-groups-moment](bugs/failed-take-back-forgets-every-groups-moment.md) | Fixed |
+| [failover-to-a-larger-device-bars-the-way-back](bugs/failover-to-a-larger-device-bars-the-way-back.md) | Fixed |
 | [fill-of-one-hosts-volumes-never-starts](bugs/fill-of-one-hosts-volumes-never-starts.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bugs/fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
 | [fill-refuses-its-own-target-after-repeated-writes](bugs/fill-refuses-its-own-target-after-repeated-writes.md) | Fixed |
@@ -482,10 +525,14 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [one-node-without-store-stops-all](bugs/one-node-without-store-stops-all.md) | Fixed |
 | [one-onto-keeps-every-group-from-following](bugs/one-onto-keeps-every-group-from-following.md) | Fixed |
 | [one-silent-name-server-stops-failover](bugs/one-silent-name-server-stops-failover.md) | Fixed |
+| [outage-of-part-of-the-store-fails-live-reads](bugs/outage-of-part-of-the-store-fails-live-reads.md) | Fixed |
 | [outage-with-a-bare-404-fails-a-fills-reads](bugs/outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
 | [paused-reader-of-serve-stops-another-volume](bugs/paused-reader-of-serve-stops-another-volume.md) | Fixed |
+| [plan-that-fills-is-refused-after-a-loss-in-a-gap](bugs/plan-that-fills-is-refused-after-a-loss-in-a-gap.md) | Fixed |
 | [power-cut-in-an-etcd-removal-keeps-etcd-down](bugs/power-cut-in-an-etcd-removal-keeps-etcd-down.md) | Fixed |
+| [protect-from-an-unproven-moment-never-starts](bugs/protect-from-an-unproven-moment-never-starts.md) | Fixed |
 | [recover-kills-a-fill-onto-a-large-device](bugs/recover-kills-a-fill-onto-a-large-device.md) | Fixed |
+| [recover-refuses-sound-disks](bugs/recover-refuses-sound-disks.md) | Fixed |
 | [recovery-of-a-point-before-a-retirement-stops-half-way](bugs/recovery-of-a-point-before-a-retirement-stops-half-way.md) | Fixed |
 | [refused-pack-hangs-serve-and-verify](bugs/refused-pack-hangs-serve-and-verify.md) | Fixed |
 | [refused-page-stops-shipping-for-good](bugs/refused-page-stops-shipping-for-good.md) | Fixed |
@@ -501,10 +548,13 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [restore-onto-fails-on-an-unreadable-block](bugs/restore-onto-fails-on-an-unreadable-block.md) | Fixed |
 | [retire-during-a-replacement-takes-the-disk](bugs/retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bugs/retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
+| [rollback-and-check-wait-for-each-other-after-a-failover](bugs/rollback-and-check-wait-for-each-other-after-a-failover.md) | Fixed |
+| [rot-in-an-old-revocation-list-shuts-everyone-out](bugs/rot-in-an-old-revocation-list-shuts-everyone-out.md) | Fixed |
 | [running-serve-needs-a-leader-for-what-is-shipped](bugs/running-serve-needs-a-leader-for-what-is-shipped.md) | Fixed |
 | [running-splitter-never-learns-of-new-nodes](bugs/running-splitter-never-learns-of-new-nodes.md) | Fixed |
 | [second-address-keeps-etcd-down](bugs/second-address-keeps-etcd-down.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bugs/second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
+| [second-rollback-succeeds-and-serves-nothing](bugs/second-rollback-succeeds-and-serves-nothing.md) | Fixed |
 | [second-upgrade-after-a-cancel-switches-unready-nodes](bugs/second-upgrade-after-a-cancel-switches-unready-nodes.md) | Fixed |
 | [serve-never-stops-for-a-paused-client](bugs/serve-never-stops-for-a-paused-client.md) | Fixed |
 | [settle-never-returns-after-a-failure](bugs/settle-never-returns-after-a-failure.md) | Fixed |
@@ -518,6 +568,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [splitter-takes-orders-from-a-deposed-leader](bugs/splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
 | [stale-standby-takes-over-at-the-switch-and-drops-a-volume](bugs/stale-standby-takes-over-at-the-switch-and-drops-a-volume.md) | Fixed |
 | [stall-drops-live-clients-that-said-goodbye](bugs/stall-drops-live-clients-that-said-goodbye.md) | Fixed |
+| [standby-never-steps-where-no-free-room-is-reported](bugs/standby-never-steps-where-no-free-room-is-reported.md) | Fixed |
 | [start-over-in-a-rollback-never-serves-again](bugs/start-over-in-a-rollback-never-serves-again.md) | Fixed |
 | [store-outage-fails-a-running-fills-reads](bugs/store-outage-fails-a-running-fills-reads.md) | Fixed |
 | [store-refuses-and-the-volume-is-left-out](bugs/store-refuses-and-the-volume-is-left-out.md) | Fixed |
@@ -542,17 +593,25 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [console-keeps-an-ended-warning](bugs/console-keeps-an-ended-warning.md) | [Open](../docs/known-issues.md#the-rest) |
 | [console-says-untrue-things](bugs/console-says-untrue-things.md) | [Open](../docs/known-issues.md#the-rest) |
 | [empty-node-joins-a-second-etcd](bugs/empty-node-joins-a-second-etcd.md) | [Open](../docs/known-issues.md#the-rest) |
 | [fault-model-overclaims](bugs/fault-model-overclaims.md) | [Open](../docs/known-issues.md#the-rest) |
 | [fill-from-latest-opens-a-gap](bugs/fill-from-latest-opens-a-gap.md) | [Open](../docs/known-issues.md#the-rest) |
+| [held-back-latest-shows-protected](bugs/held-back-latest-shows-protected.md) | [Open](../docs/known-issues.md#the-rest) |
+| [interrupted-check-leaves-moments-unproven](bugs/interrupted-check-leaves-moments-unproven.md) | [Open](../docs/known-issues.md#the-rest) |
+| [joined-stretches-take-exact-bookmarks](bugs/joined-stretches-take-exact-bookmarks.md) | [Open](../docs/known-issues.md#the-rest) |
+| [lag-is-unknown-after-a-half-stored-commit](bugs/lag-is-unknown-after-a-half-stored-commit.md) | [Open](../docs/known-issues.md#the-rest) |
 | [lag-is-unknown-in-a-burst](bugs/lag-is-unknown-in-a-burst.md) | [Open](../docs/known-issues.md#the-rest) |
 | [lost-list-of-points-names-collected-moments](bugs/lost-list-of-points-names-collected-moments.md) | [Open](../docs/known-issues.md#the-rest) |
+| [move-to-a-mirror-calls-accepted-loss-damage](bugs/move-to-a-mirror-calls-accepted-loss-damage.md) | [Open](../docs/known-issues.md#the-rest) |
+| [moved-fill-misses-a-gap-over-its-point](bugs/moved-fill-misses-a-gap-over-its-point.md) | [Open](../docs/known-issues.md#the-rest) |
+| [onto-does-not-follow-a-reused-name](bugs/onto-does-not-follow-a-reused-name.md) | [Open](../docs/known-issues.md#the-rest) |
 | [overloaded-machine-misses-two-bounds](bugs/overloaded-machine-misses-two-bounds.md) | [Open](../docs/known-issues.md#the-rest) |
 | [plan-is-more-hopeful-than-measured](bugs/plan-is-more-hopeful-than-measured.md) | [Open](../docs/known-issues.md#the-rest) |
+| [refused-pack-slows-readers-after-healing](bugs/refused-pack-slows-readers-after-healing.md) | [Open](../docs/known-issues.md#the-rest) |
 | [remade-group-gets-the-old-ones-drill](bugs/remade-group-gets-the-old-ones-drill.md) | [Open](../docs/known-issues.md#the-rest) |
 | [renewal-hides-an-upkeep-nodes-expiry](bugs/renewal-hides-an-upkeep-nodes-expiry.md) | [Open](../docs/known-issues.md#the-rest) |
+| [repeated-restore-passes-a-changed-image](bugs/repeated-restore-passes-a-changed-image.md) | [Open](../docs/known-issues.md#the-rest) |
 | [slow-group-shows-a-gap](bugs/slow-group-shows-a-gap.md) | [Open](../docs/known-issues.md#the-rest) |
 | [status-beside-a-deletion](bugs/status-beside-a-deletion.md) | [Open](../docs/known-issues.md#the-rest) |
 | [unexplained-gaps](bugs/unexplained-gaps.md) | [Open](../docs/known-issues.md#the-rest) |
@@ -565,6 +624,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [archived-packs-show-protected](bugs/archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bugs/console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [console-cannot-restore-a-bookmark-after-a-clock-step](bugs/console-cannot-restore-a-bookmark-after-a-clock-step.md) | Fixed |
+| [console-keeps-an-ended-warning](bugs/console-keeps-an-ended-warning.md) | Fixed |
 | [console-shows-untrue-details](bugs/console-shows-untrue-details.md) | Fixed |
 | [cut-body-without-a-length-is-called-damage](bugs/cut-body-without-a-length-is-called-damage.md) | Fixed |
 | [dead-tokens-are-listed-as-valid-and-fill-the-limit](bugs/dead-tokens-are-listed-as-valid-and-fill-the-limit.md) | Fixed |
@@ -592,6 +652,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-record-makes-a-right-host-side-with-the-store](bugs/late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
 | [late-reply-ages-a-restore-mark](bugs/late-reply-ages-a-restore-mark.md) | Fixed |
 | [late-store-news-shows-green](bugs/late-store-news-shows-green.md) | Fixed |
+| [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | Fixed |
 | [listed-thinned-points-are-refused](bugs/listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bugs/missing-volume-shows-protected.md) | Fixed |
 | [mount-hides-a-hybrid-iso](bugs/mount-hides-a-hybrid-iso.md) | Fixed |
@@ -612,6 +673,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [refused-volume-still-shows-protected](bugs/refused-volume-still-shows-protected.md) | Fixed |
 | [regular-gc-turns-scrub-off](bugs/regular-gc-turns-scrub-off.md) | Fixed |
 | [renewal-not-installed-silences-warning](bugs/renewal-not-installed-silences-warning.md) | Fixed |
+| [replaced-subvolume-shows-no-trouble](bugs/replaced-subvolume-shows-no-trouble.md) | Fixed |
 | [replacement-cannot-widen-its-address](bugs/replacement-cannot-widen-its-address.md) | Fixed |
 | [report-misses-an-outage-across-two-minutes](bugs/report-misses-an-outage-across-two-minutes.md) | Fixed |
 | [report-says-met-without-protection](bugs/report-says-met-without-protection.md) | Fixed |
@@ -629,7 +691,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [shipped-gap-needs-a-leader](bugs/shipped-gap-needs-a-leader.md) | Fixed |
 | [slow-answer-leaves-a-change-undated](bugs/slow-answer-leaves-a-change-undated.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bugs/slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
+| [standby-ignores-onto-after-a-look-at-an-earlier-point](bugs/standby-ignores-onto-after-a-look-at-an-earlier-point.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bugs/status-blames-etcd-for-one-nodes-link.md) | Fixed |
+| [unproven-start-is-neither-marked-nor-audited](bugs/unproven-start-is-neither-marked-nor-audited.md) | Fixed |
 | [untrue-words-in-the-manual](bugs/untrue-words-in-the-manual.md) | Fixed |
 | [upgrade-copies-every-volume-inside-a-gap](bugs/upgrade-copies-every-volume-inside-a-gap.md) | Fixed |
 | [warnings-on-sound-moments](bugs/warnings-on-sound-moments.md) | Fixed |

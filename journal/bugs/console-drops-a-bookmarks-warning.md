@@ -1,6 +1,6 @@
 # The console drops a bookmark's warning
 
-**Found by** a model tester, in a browser. **State:** open.
+**Found by** a model tester, in a browser. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ A `gap` group's host dies and is given up, and a bookmark is made. The console s
 
 `ask()` in `node/web/console/picker.js` put a bookmark's position into the page's address.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The picker asks again by the bookmark's name, and keeps that in the page's address. It falls back to the position only once the name is gone, or means another moment.
 
 ## Test
 
-`tests/known_issues/wrong/console-drops-a-bookmarks-warning.py` is expected to fail.
+`tests/known_issues/fixed/console-drops-a-bookmarks-warning.py`.

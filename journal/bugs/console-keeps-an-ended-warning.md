@@ -1,6 +1,6 @@
 # The console keeps a warning that has ended
 
-**Found by** a model tester, in a browser. **State:** open.
+**Found by** a model tester, in a browser. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ A time is picked in the console while its group's splitter is dead. The splitter
 
 `ask()` in `node/web/console/picker.js` kept every earlier warning, for the sake of those of `latest`.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The picker keeps only the note that `latest` was held back.
 
 ## Test
 
-`tests/known_issues/truth/console-keeps-an-ended-warning.py` is expected to fail.
+`tests/known_issues/fixed/console-keeps-an-ended-warning.py`.

@@ -1,6 +1,6 @@
 # The console moves a picked bookmark
 
-**Found by** a model tester, in a browser. **State:** open.
+**Found by** a model tester, in a browser. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ A bookmark is picked in the console, and the page is left alone for half a minut
 
 `ask()` in `node/web/console/picker.js` replaced a bookmark with its position, and then that with its time.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The picker asks again by the bookmark's name, and keeps that in the page's address. It falls back to the position only once the name is gone, or means another moment.
 
 ## Test
 
-`tests/known_issues/wrong/console-moves-a-picked-bookmark.py` is expected to fail.
+`tests/known_issues/fixed/console-moves-a-picked-bookmark.py`.

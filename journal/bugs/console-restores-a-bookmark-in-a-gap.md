@@ -1,6 +1,6 @@
 # The console offers a bookmark that lies in a gap
 
-**Found by** a model tester, in a browser. **State:** open.
+**Found by** a model tester, in a browser. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ A bookmark is made, and picked in the console, while a bypassed host has yet to 
 
 `ask()` in `node/web/console/picker.js` replaced a bookmark with its position, which is the last write before it.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The picker asks again by the bookmark's name, and keeps that in the page's address. It falls back to the position only once the name is gone, or means another moment.
 
 ## Test
 
-`tests/known_issues/wrong/console-restores-a-bookmark-in-a-gap.py` is expected to fail.
+`tests/known_issues/fixed/console-restores-a-bookmark-in-a-gap.py`.

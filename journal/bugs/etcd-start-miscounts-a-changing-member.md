@@ -1,0 +1,19 @@
+# etcd's start can miscount a member that is changing
+
+**Found by** a model, by reading its own [fix](../etcd-voters.md#what-is-left). **State:** open.
+
+## How it showed
+
+A power cut in the 0.1 s in which a third etcd member runs unlisted can lose changes, beside an old disk. One that replays its log for over 5 s can count a removed member.
+
+## Cause
+
+Varve's list of members and Raft's cannot change in one step.
+
+## What was tried
+
+This is what that fix leaves. Nothing more has been tried.
+
+## Test
+
+None has been written.
