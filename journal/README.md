@@ -24,11 +24,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 21 | 1 | 2 | 148 |
-| [Wrong answers](#wrong-answers) | 17 | 6 | 3 | 130 |
-| [Access](#access) | 5 | 6 | 0 | 33 |
-| [Hangs and outages](#hangs-and-outages) | 25 | 6 | 1 | 135 |
-| [The rest](#the-rest) | 24 | 1 | 2 | 77 |
+| [Lost data](#lost-data) | 22 | 14 | 2 | 135 |
+| [Wrong answers](#wrong-answers) | 19 | 10 | 3 | 127 |
+| [Access](#access) | 6 | 8 | 0 | 31 |
+| [Hangs and outages](#hangs-and-outages) | 28 | 16 | 1 | 125 |
+| [The rest](#the-rest) | 24 | 3 | 2 | 74 |
 
 ## Lost data
 
@@ -48,6 +48,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [new-writes-lean-on-a-rotten-base](bugs/new-writes-lean-on-a-rotten-base.md) | [Open](../docs/known-issues.md#lost-data) |
 | [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | [Open](../docs/known-issues.md#lost-data) |
 | [rebuild-needs-writes-that-no-journal-has](bugs/rebuild-needs-writes-that-no-journal-has.md) | [Open](../docs/known-issues.md#lost-data) |
+| [refused-list-of-points-is-made-again](bugs/refused-list-of-points-is-made-again.md) | [Open](../docs/known-issues.md#lost-data) |
 | [rejecting-firewall-fools-the-barrier](bugs/rejecting-firewall-fools-the-barrier.md) | [Open](../docs/known-issues.md#lost-data) |
 | [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | [Open](../docs/known-issues.md#lost-data) |
 | [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | [Open](../docs/known-issues.md#lost-data) |
@@ -55,7 +56,20 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | [Open](../docs/known-issues.md#lost-data) |
 | [store-without-multipart-ships-to-the-wrong-disk](bugs/store-without-multipart-ships-to-the-wrong-disk.md) | [Open](../docs/known-issues.md#lost-data) |
 | [twice-healed-pack-loses-an-older-version](bugs/twice-healed-pack-loses-an-older-version.md) | [Open](../docs/known-issues.md#lost-data) |
+| [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [interrupted-move-leaves-new-points-spoiled](bugs/interrupted-move-leaves-new-points-spoiled.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [mirror-follows-a-shortened-retention](bugs/mirror-follows-a-shortened-retention.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [one-old-lost-pack-bars-rebuilding-folds](bugs/one-old-lost-pack-bars-rebuilding-folds.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [refused-pack-is-not-rebuilt](bugs/refused-pack-is-not-rebuilt.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [renewing-a-lock-hides-the-past](bugs/renewing-a-lock-hides-the-past.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [store-without-its-disk-fails-a-sound-check](bugs/store-without-its-disk-fails-a-sound-check.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [abandoned-fill-overwrites-the-disks-new-data](bugs/abandoned-fill-overwrites-the-disks-new-data.md) | Fixed |
@@ -70,8 +84,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [alarm-pin-expires-while-off](bugs/alarm-pin-expires-while-off.md) | Fixed |
 | [alarm-pins-a-moment-that-has-expired](bugs/alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bugs/attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
-| [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | Fixed |
-| [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | Fixed |
 | [bisect-begun-without-etcd-loses-its-range](bugs/bisect-begun-without-etcd-loses-its-range.md) | Fixed |
 | [busy-device-that-fails-a-sync-loses-saved-writes](bugs/busy-device-that-fails-a-sync-loses-saved-writes.md) | Fixed |
 | [chain-of-folds-outgrows-a-rebuild](bugs/chain-of-folds-outgrows-a-rebuild.md) | Fixed |
@@ -94,7 +106,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [denied-pack-is-never-named-or-healed](bugs/denied-pack-is-never-named-or-healed.md) | Fixed |
 | [device-put-back-with-dd-is-rolled-forward-over](bugs/device-put-back-with-dd-is-rolled-forward-over.md) | Fixed |
 | [disk-that-wrote-alone-is-called-stale](bugs/disk-that-wrote-alone-is-called-stale.md) | Fixed |
-| [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | Fixed |
 | [etcd-recovery-takes-an-added-volume-away](bugs/etcd-recovery-takes-an-added-volume-away.md) | Fixed |
 | [failed-hollowing-bars-the-upload-cache](bugs/failed-hollowing-bars-the-upload-cache.md) | Fixed |
 | [failed-state-disk-drops-saved-writes](bugs/failed-state-disk-drops-saved-writes.md) | Fixed |
@@ -118,7 +129,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [hold-ends-and-gc-deletes-a-needed-base](bugs/hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [hollowed-pack-goes-to-an-empty-store](bugs/hollowed-pack-goes-to-an-empty-store.md) | Fixed |
 | [idle-volume-cuts-saved-writes-off-latest](bugs/idle-volume-cuts-saved-writes-off-latest.md) | Fixed |
-| [interrupted-move-leaves-new-points-spoiled](bugs/interrupted-move-leaves-new-points-spoiled.md) | Fixed |
 | [interrupted-unpin-undoes-an-operators-pin](bugs/interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bugs/io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bugs/late-adopt-as-of-hides-new-history.md) | Fixed |
@@ -129,12 +139,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [lost-state-directory-drops-saved-writes](bugs/lost-state-directory-drops-saved-writes.md) | Fixed |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bugs/maintenance-page-is-taken-for-an-upload.md) | Fixed |
-| [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | Fixed |
 | [mirror-drops-a-recovered-group-at-its-next-deletion](bugs/mirror-drops-a-recovered-group-at-its-next-deletion.md) | Fixed |
-| [mirror-follows-a-shortened-retention](bugs/mirror-follows-a-shortened-retention.md) | Fixed |
 | [mirror-spoils-the-points-that-adopt-as-of-brings-back](bugs/mirror-spoils-the-points-that-adopt-as-of-brings-back.md) | Fixed |
 | [mount-replays-the-live-journal](bugs/mount-replays-the-live-journal.md) | Fixed |
-| [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bugs/move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bugs/new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [ninth-change-of-a-primary-drops-a-pin](bugs/ninth-change-of-a-primary-drops-a-pin.md) | Fixed |
@@ -147,7 +154,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bugs/one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bugs/one-node-ships-to-the-old-bucket.md) | Fixed |
 | [one-object-named-packs-ends-the-locks](bugs/one-object-named-packs-ends-the-locks.md) | Fixed |
-| [one-old-lost-pack-bars-rebuilding-folds](bugs/one-old-lost-pack-bars-rebuilding-folds.md) | Fixed |
 | [onto-asks-before-it-warns](bugs/onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bugs/pack-with-gzip-is-not-rebuilt.md) | Fixed |
 | [paused-etcd-member-needs-no-witness](bugs/paused-etcd-member-needs-no-witness.md) | Fixed |
@@ -162,12 +168,10 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [refused-fill-unpins-the-running-fills-point](bugs/refused-fill-unpins-the-running-fills-point.md) | Fixed |
 | [refused-list-of-points-is-not-stored-again](bugs/refused-list-of-points-is-not-stored-again.md) | Fixed |
 | [refused-pack-is-never-copied-again](bugs/refused-pack-is-never-copied-again.md) | Fixed |
-| [refused-pack-is-not-rebuilt](bugs/refused-pack-is-not-rebuilt.md) | Fixed |
 | [refused-resize-blinds-the-next-start](bugs/refused-resize-blinds-the-next-start.md) | Fixed |
 | [refused-segment-is-never-mended](bugs/refused-segment-is-never-mended.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bugs/relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [remounted-primary-loses-saved-writes-while-the-store-is-down](bugs/remounted-primary-loses-saved-writes-while-the-store-is-down.md) | Fixed |
-| [renewing-a-lock-hides-the-past](bugs/renewing-a-lock-hides-the-past.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bugs/replaced-primary-is-only-a-log-line.md) | Fixed |
 | [resize-zeroes-a-grown-device-unasked](bugs/resize-zeroes-a-grown-device-unasked.md) | Fixed |
 | [restart-forgets-damage-that-the-scrub-found](bugs/restart-forgets-damage-that-the-scrub-found.md) | Fixed |
@@ -192,11 +196,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [shrink-in-a-gap-cuts-what-no-point-has](bugs/shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
 | [shrink-over-damaged-history-cuts-the-only-copy](bugs/shrink-over-damaged-history-cuts-the-only-copy.md) | Fixed |
 | [standby-overwrites-a-disk-it-once-began-to-fill](bugs/standby-overwrites-a-disk-it-once-began-to-fill.md) | Fixed |
-| [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | Fixed |
-| [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bugs/start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bugs/start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
-| [store-without-its-disk-fails-a-sound-check](bugs/store-without-its-disk-fails-a-sound-check.md) | Fixed |
 | [switch-to-gap-lets-a-snapshot-void-points](bugs/switch-to-gap-lets-a-snapshot-void-points.md) | Fixed |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed |
 | [two-rotten-records-lose-writes-that-a-copy-has](bugs/two-rotten-records-lose-writes-that-a-copy-has.md) | Fixed |
@@ -220,20 +221,26 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [frozen-bookmark-skips-a-host-that-has-not-read-its-hooks](bugs/frozen-bookmark-skips-a-host-that-has-not-read-its-hooks.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [late-thaw-spoils-a-frozen-bookmark](bugs/late-thaw-spoils-a-frozen-bookmark.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [latest-can-be-dated-inside-a-bypass](bugs/latest-can-be-dated-inside-a-bypass.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [one-rotten-bit-in-etcd-moves-a-bookmark](bugs/one-rotten-bit-in-etcd-moves-a-bookmark.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [outvoted-clocks-give-other-writes](bugs/outvoted-clocks-give-other-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [reverted-hosts-bypass-is-served](bugs/reverted-hosts-bypass-is-served.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [stale-announcement-is-replayed](bugs/stale-announcement-is-replayed.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-only-warns-of-an-uncounted-device](bugs/standby-only-warns-of-an-uncounted-device.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [unnamed-volume-ends-a-change-of-origin](bugs/unnamed-volume-ends-a-change-of-origin.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [wrong-disk-is-served](bugs/wrong-disk-is-served.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [relisted-points-bring-back-collected-moments](bugs/relisted-points-bring-back-collected-moments.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [repeated-restore-calls-a-changed-image-verified](bugs/repeated-restore-calls-a-changed-image-verified.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [standby-that-runs-out-of-room-is-left-torn](bugs/standby-that-runs-out-of-room-is-left-torn.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [standby-vouches-for-a-device-that-counts-nothing](bugs/standby-vouches-for-a-device-that-counts-nothing.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [returned-copy-hides-a-lost-catalogue](bugs/returned-copy-hides-a-lost-catalogue.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -320,7 +327,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [recovery-report-drops-its-moments-warning](bugs/recovery-report-drops-its-moments-warning.md) | Fixed |
 | [remade-clone-is-served-empty](bugs/remade-clone-is-served-empty.md) | Fixed |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bugs/repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
-| [repeated-restore-calls-a-changed-image-verified](bugs/repeated-restore-calls-a-changed-image-verified.md) | Fixed |
 | [replacement-forgets-a-known-writer](bugs/replacement-forgets-a-known-writer.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bugs/resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restarted-tcp-client-reads-under-a-dead-ones-writes](bugs/restarted-tcp-client-reads-under-a-dead-ones-writes.md) | Fixed |
@@ -350,8 +356,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [stale-disk-passes-after-a-log-replay](bugs/stale-disk-passes-after-a-log-replay.md) | Fixed |
 | [stale-disk-passes-after-a-rollback](bugs/stale-disk-passes-after-a-rollback.md) | Fixed |
 | [standby-never-mends-rot-on-btrfs](bugs/standby-never-mends-rot-on-btrfs.md) | Fixed |
-| [standby-that-runs-out-of-room-is-left-torn](bugs/standby-that-runs-out-of-room-is-left-torn.md) | Fixed |
-| [standby-vouches-for-a-device-that-counts-nothing](bugs/standby-vouches-for-a-device-that-counts-nothing.md) | Fixed |
 | [stopped-gap-host-writes-alone](bugs/stopped-gap-host-writes-alone.md) | Fixed |
 | [store-3-s-off-hides-a-spell-of-slow-clocks](bugs/store-3-s-off-hides-a-spell-of-slow-clocks.md) | Fixed |
 | [store-check-cries-damage-after-gc](bugs/store-check-cries-damage-after-gc.md) | Fixed |
@@ -377,10 +381,13 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [restore-of-all-groups-names-none](bugs/restore-of-all-groups-names-none.md) | [Open](../docs/known-issues.md#access) |
 | [revoked-node-is-renewed-while-no-node-answers](bugs/revoked-node-is-renewed-while-no-node-answers.md) | [Open](../docs/known-issues.md#access) |
 | [rolled-back-bucket-is-not-detected](bugs/rolled-back-bucket-is-not-detected.md) | [Open](../docs/known-issues.md#access) |
+| [unreadable-revocations-shut-people-out](bugs/unreadable-revocations-shut-people-out.md) | [Open](../docs/known-issues.md#access) |
 | [etcd-member-without-its-companion-admits-the-revoked](bugs/etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [failing-listings-stop-revocations](bugs/failing-listings-stop-revocations.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [one-lost-object-forgets-every-revocation](bugs/one-lost-object-forgets-every-revocation.md) | [Fixed in part](../docs/known-issues.md#access) |
+| [renewal-gives-a-viewer-a-nodes-rights](bugs/renewal-gives-a-viewer-a-nodes-rights.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [renewed-config-of-a-revoked-node-keeps-etcd](bugs/renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../docs/known-issues.md#access) |
+| [restore-of-many-groups-audits-only-the-first](bugs/restore-of-many-groups-audits-only-the-first.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [revoked-node-keeps-etcd](bugs/revoked-node-keeps-etcd.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [withheld-revocation-list-is-never-read-again](bugs/withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [audit-entries-die-with-their-node](bugs/audit-entries-die-with-their-node.md) | Fixed |
@@ -404,9 +411,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [recovering-etcd-forgets-revocations](bugs/recovering-etcd-forgets-revocations.md) | Fixed |
 | [refused-revocation-list-stops-revoke-and-adopt](bugs/refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
 | [renewal-copies-the-cluster-file-into-a-hosts-config](bugs/renewal-copies-the-cluster-file-into-a-hosts-config.md) | Fixed |
-| [renewal-gives-a-viewer-a-nodes-rights](bugs/renewal-gives-a-viewer-a-nodes-rights.md) | Fixed |
 | [restarted-fast-node-deletes-live-tokens](bugs/restarted-fast-node-deletes-live-tokens.md) | Fixed |
-| [restore-of-many-groups-audits-only-the-first](bugs/restore-of-many-groups-audits-only-the-first.md) | Fixed |
 | [restore-spills-into-tmpdir](bugs/restore-spills-into-tmpdir.md) | Fixed |
 | [revocation-in-a-store-outage-is-forgotten](bugs/revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bugs/revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
@@ -422,6 +427,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [adopt-can-fence-a-live-site](bugs/adopt-can-fence-a-live-site.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [another-hosts-write-voids-a-restores-verification](bugs/another-hosts-write-voids-a-restores-verification.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [dead-host-and-dead-node-hold-a-slow-groups-latest-back](bugs/dead-host-and-dead-node-hold-a-slow-groups-latest-back.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [dead-host-holds-a-newcomers-latest](bugs/dead-host-holds-a-newcomers-latest.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [drain-never-ends-beside-an-open-gap](bugs/drain-never-ends-beside-an-open-gap.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -429,7 +435,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [fill-of-many-tiny-volumes-crawls](bugs/fill-of-many-tiny-volumes-crawls.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [grey-failures-still-cost-seconds](bugs/grey-failures-still-cost-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [hung-state-directory-holds-a-gap-group](bugs/hung-state-directory-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [interrupted-move-waits-for-another-adopt](bugs/interrupted-move-waits-for-another-adopt.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [later-group-takes-the-first-ones-room](bugs/later-group-takes-the-first-ones-room.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [long-refusal-of-a-sound-object-fails-reads](bugs/long-refusal-of-a-sound-object-fails-reads.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [move-refuses-a-mirror-from-before-an-adoption](bugs/move-refuses-a-mirror-from-before-an-adoption.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [no-bypass-after-a-reboot](bugs/no-bypass-after-a-reboot.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -448,8 +456,18 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [upgrade-misjudges-two-cases](bugs/upgrade-misjudges-two-cases.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [half-closed-client-is-dropped-unanswered](bugs/half-closed-client-is-dropped-unanswered.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [hung-state-directory-stops-all-writes](bugs/hung-state-directory-stops-all-writes.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bugs/large-writes-deadlock-two-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [leader-crashes-starve-shipping](bugs/leader-crashes-starve-shipping.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [leader-that-drops-large-packets-keeps-its-logs](bugs/leader-that-drops-large-packets-keeps-its-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [one-dead-host-refuses-the-whole-group](bugs/one-dead-host-refuses-the-whole-group.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [outage-of-part-of-the-store-fails-live-reads](bugs/outage-of-part-of-the-store-fails-live-reads.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [recover-refuses-sound-disks](bugs/recover-refuses-sound-disks.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [refused-replacement-leaves-no-splitter](bugs/refused-replacement-leaves-no-splitter.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [replacement-beside-a-hung-fill-holds-every-client](bugs/replacement-beside-a-hung-fill-holds-every-client.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [rollback-and-check-wait-for-each-other-after-a-failover](bugs/rollback-and-check-wait-for-each-other-after-a-failover.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [rot-in-an-old-revocation-list-shuts-everyone-out](bugs/rot-in-an-old-revocation-list-shuts-everyone-out.md) | [Fixed in part](../docs/known-issues.md#access) |
+| [running-splitter-never-learns-of-new-nodes](bugs/running-splitter-never-learns-of-new-nodes.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [switch-to-gap-does-not-free-hosts](bugs/switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [three-copies-wait-for-one-hung-disk](bugs/three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [stop-waits-for-a-hung-primary](bugs/stop-waits-for-a-hung-primary.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -499,7 +517,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [group-deleted-in-a-rollback-keeps-clients-out](bugs/group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
 | [healed-pack-crashes-reader](bugs/healed-pack-crashes-reader.md) | Fixed |
 | [hooks-speak-to-systemd-for-the-splitter](bugs/hooks-speak-to-systemd-for-the-splitter.md) | Fixed |
-| [hung-state-directory-stops-all-writes](bugs/hung-state-directory-stops-all-writes.md) | Fixed |
 | [hung-syncs-of-the-state-directory-stop-writes-after-30-s](bugs/hung-syncs-of-the-state-directory-stop-writes-after-30-s.md) | Fixed |
 | [hung-up-clients-fill-the-splitter](bugs/hung-up-clients-fill-the-splitter.md) | Fixed |
 | [idle-clients-fail-the-journal](bugs/idle-clients-fail-the-journal.md) | Fixed |
@@ -508,7 +525,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [killed-restore-never-named-its-moment](bugs/killed-restore-never-named-its-moment.md) | Fixed |
 | [killed-splitter-stalls-its-rollback-for-minutes](bugs/killed-splitter-stalls-its-rollback-for-minutes.md) | Fixed |
 | [large-write-then-a-minute-of-waiting](bugs/large-write-then-a-minute-of-waiting.md) | Fixed |
-| [leader-that-drops-large-packets-keeps-its-logs](bugs/leader-that-drops-large-packets-keeps-its-logs.md) | Fixed |
 | [leader-without-etcd-stops-at-a-followers-restart](bugs/leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [lost-record-stops-shipping-for-good](bugs/lost-record-stops-shipping-for-good.md) | Fixed |
 | [mirror-cannot-give-up-a-group-that-the-first-bucket-lacks](bugs/mirror-cannot-give-up-a-group-that-the-first-bucket-lacks.md) | Fixed |
@@ -518,29 +534,24 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [new-group-waits-for-a-leader-without-etcd](bugs/new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bugs/no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bugs/one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
-| [one-dead-host-refuses-the-whole-group](bugs/one-dead-host-refuses-the-whole-group.md) | Fixed |
 | [one-hung-disk-stops-a-standbys-other-groups](bugs/one-hung-disk-stops-a-standbys-other-groups.md) | Fixed |
 | [one-hung-primary-keeps-the-host-from-starting](bugs/one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
 | [one-lost-pack-keeps-a-fill-from-starting](bugs/one-lost-pack-keeps-a-fill-from-starting.md) | Fixed |
 | [one-node-without-store-stops-all](bugs/one-node-without-store-stops-all.md) | Fixed |
 | [one-onto-keeps-every-group-from-following](bugs/one-onto-keeps-every-group-from-following.md) | Fixed |
 | [one-silent-name-server-stops-failover](bugs/one-silent-name-server-stops-failover.md) | Fixed |
-| [outage-of-part-of-the-store-fails-live-reads](bugs/outage-of-part-of-the-store-fails-live-reads.md) | Fixed |
 | [outage-with-a-bare-404-fails-a-fills-reads](bugs/outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
 | [paused-reader-of-serve-stops-another-volume](bugs/paused-reader-of-serve-stops-another-volume.md) | Fixed |
 | [plan-that-fills-is-refused-after-a-loss-in-a-gap](bugs/plan-that-fills-is-refused-after-a-loss-in-a-gap.md) | Fixed |
 | [power-cut-in-an-etcd-removal-keeps-etcd-down](bugs/power-cut-in-an-etcd-removal-keeps-etcd-down.md) | Fixed |
 | [protect-from-an-unproven-moment-never-starts](bugs/protect-from-an-unproven-moment-never-starts.md) | Fixed |
 | [recover-kills-a-fill-onto-a-large-device](bugs/recover-kills-a-fill-onto-a-large-device.md) | Fixed |
-| [recover-refuses-sound-disks](bugs/recover-refuses-sound-disks.md) | Fixed |
 | [recovery-of-a-point-before-a-retirement-stops-half-way](bugs/recovery-of-a-point-before-a-retirement-stops-half-way.md) | Fixed |
 | [refused-pack-hangs-serve-and-verify](bugs/refused-pack-hangs-serve-and-verify.md) | Fixed |
 | [refused-page-stops-shipping-for-good](bugs/refused-page-stops-shipping-for-good.md) | Fixed |
-| [refused-replacement-leaves-no-splitter](bugs/refused-replacement-leaves-no-splitter.md) | Fixed |
 | [refused-rollback-keeps-clients-out](bugs/refused-rollback-keeps-clients-out.md) | Fixed |
 | [repaired-copy-of-a-backlog-ships-at-a-crawl](bugs/repaired-copy-of-a-backlog-ships-at-a-crawl.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bugs/replace-without-etcd-freezes-the-host.md) | Fixed |
-| [replacement-beside-a-hung-fill-holds-every-client](bugs/replacement-beside-a-hung-fill-holds-every-client.md) | Fixed |
 | [replacement-drops-a-volume-whose-primary-answers](bugs/replacement-drops-a-volume-whose-primary-answers.md) | Fixed |
 | [replacement-hangs-on-a-hung-primary](bugs/replacement-hangs-on-a-hung-primary.md) | Fixed |
 | [resize-outwaits-its-failed-volume](bugs/resize-outwaits-its-failed-volume.md) | Fixed |
@@ -548,10 +559,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [restore-onto-fails-on-an-unreadable-block](bugs/restore-onto-fails-on-an-unreadable-block.md) | Fixed |
 | [retire-during-a-replacement-takes-the-disk](bugs/retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bugs/retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
-| [rollback-and-check-wait-for-each-other-after-a-failover](bugs/rollback-and-check-wait-for-each-other-after-a-failover.md) | Fixed |
-| [rot-in-an-old-revocation-list-shuts-everyone-out](bugs/rot-in-an-old-revocation-list-shuts-everyone-out.md) | Fixed |
 | [running-serve-needs-a-leader-for-what-is-shipped](bugs/running-serve-needs-a-leader-for-what-is-shipped.md) | Fixed |
-| [running-splitter-never-learns-of-new-nodes](bugs/running-splitter-never-learns-of-new-nodes.md) | Fixed |
 | [second-address-keeps-etcd-down](bugs/second-address-keeps-etcd-down.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bugs/second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
 | [second-rollback-succeeds-and-serves-nothing](bugs/second-rollback-succeeds-and-serves-nothing.md) | Fixed |
@@ -617,6 +625,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [unexplained-gaps](bugs/unexplained-gaps.md) | [Open](../docs/known-issues.md#the-rest) |
 | [upgrade-promise-is-too-wide](bugs/upgrade-promise-is-too-wide.md) | [Open](../docs/known-issues.md#the-rest) |
 | [upkeep-node-unused-lingers](bugs/upkeep-node-unused-lingers.md) | [Open](../docs/known-issues.md#the-rest) |
+| [failover-in-a-store-outage-hides-the-lag](bugs/failover-in-a-store-outage-hides-the-lag.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [hundredth-warning-spreads-over-exact-bookmarks](bugs/hundredth-warning-spreads-over-exact-bookmarks.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [one-wrong-clock-hides-an-overdue-drill](bugs/one-wrong-clock-hides-an-overdue-drill.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mended-store-and-a-failover-refuse-right-times](bugs/mended-store-and-a-failover-refuse-right-times.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [no-memory-is-called-damage](bugs/no-memory-is-called-damage.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -635,7 +645,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [etcd-member-exits-at-a-quick-second-start](bugs/etcd-member-exits-at-a-quick-second-start.md) | Fixed |
 | [failed-recovery-leaves-no-report](bugs/failed-recovery-leaves-no-report.md) | Fixed |
 | [failed-replacement-brings-a-retired-volume-back](bugs/failed-replacement-brings-a-retired-volume-back.md) | Fixed |
-| [failover-in-a-store-outage-hides-the-lag](bugs/failover-in-a-store-outage-hides-the-lag.md) | Fixed |
 | [files-stop-at-128-volumes](bugs/files-stop-at-128-volumes.md) | Fixed |
 | [fill-refuses-its-copy-after-a-trim](bugs/fill-refuses-its-copy-after-a-trim.md) | Fixed |
 | [fill-whose-sums-found-no-room-refuses-its-target](bugs/fill-whose-sums-found-no-room-refuses-its-target.md) | Fixed |
@@ -644,7 +653,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [gc-skips-a-pack-in-hand](bugs/gc-skips-a-pack-in-hand.md) | Fixed |
 | [healing-from-an-adopted-mirror-reports-false-damage](bugs/healing-from-an-adopted-mirror-reports-false-damage.md) | Fixed |
 | [history-shows-nothing-of-a-wipe](bugs/history-shows-nothing-of-a-wipe.md) | Fixed |
-| [hundredth-warning-spreads-over-exact-bookmarks](bugs/hundredth-warning-spreads-over-exact-bookmarks.md) | Fixed |
 | [hung-disk-shows-healthy](bugs/hung-disk-shows-healthy.md) | Fixed |
 | [hung-new-volume-shows-protected](bugs/hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bugs/idle-node-died-in-silence.md) | Fixed |
@@ -652,7 +660,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-record-makes-a-right-host-side-with-the-store](bugs/late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
 | [late-reply-ages-a-restore-mark](bugs/late-reply-ages-a-restore-mark.md) | Fixed |
 | [late-store-news-shows-green](bugs/late-store-news-shows-green.md) | Fixed |
-| [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | Fixed |
 | [listed-thinned-points-are-refused](bugs/listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bugs/missing-volume-shows-protected.md) | Fixed |
 | [mount-hides-a-hybrid-iso](bugs/mount-hides-a-hybrid-iso.md) | Fixed |

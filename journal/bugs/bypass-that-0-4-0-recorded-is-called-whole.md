@@ -16,7 +16,7 @@ Treat suspect stretches from before the upgrade as unproven, until they have exp
 
 ## What was tried
 
-No fix has been tried.
+No fix has been tried. Nothing in a group's state tells the old suspect stretches from new ones, so it needs a stored field.
 
 ## Test
 
