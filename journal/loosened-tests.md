@@ -405,7 +405,7 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 | `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` | The old test forbade ever calling that moment exact. Now it is exact until it is lost, and its bytes are compared. But the refusal is asked for only after a new wait of a minute |
 | `Doubt.ASplitterThatCannotKnowItsLastWrite...` takes its time while the nodes are down | It asks nothing of the old time, between their start and the host's |
 | A `latest` that ends with a late write may be dated inside a bypass | It is given unasked, with a time at which the disk held more. Its bytes must still be one moment of all volumes, with every write from before the bypass |
-| `NEED_NOT_OPEN` lets the round's new keys stay out of the fixtures | Harmless for `successor-door` and `locks/bucket`. But expired moments need `mirror/kept/`, and `collection/kept/` and `revocations-partial` guard by their names. No test shows that a later release still heeds them |
+| `NEED_NOT_OPEN` lets the round's new keys stay out of the fixtures | Harmless for `successor-door` and `locks/bucket`. But expired moments need `mirror/kept/`, an interrupted move needs `moving`, and `collection/kept/` and `revocations-partial` guard by their names. No test shows that a later release still heeds them |
 
 ### Accepted
 
@@ -433,6 +433,10 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 | `test_a_test_changes_neither_production_nor_the_standby` waits for a line, not its file. The test of a lost site waits for the check before its rollback | The first raced. A rollback is now refused during a check |
 | The new test of a primary on FUSE has 4 rounds, not 64 | Its writes are now delayed, so that reads overtake them, and it also asserts the cause |
 | CI builds the earlier releases sooner, and runs two fixed cases | It still runs 2,000 seeds. The other fixed cases run only with `scripts/known-issues --fixed` |
+| `FirstCopy.ResumesAfterAPowerCut...` waits for a checkpoint after 18 s, where it slept for 27 s | Its timing was changed after it failed, by 64 KiB. The old sum left a second of slack for a checkpoint at a random phase. The limit of 4 MiB stands, and a checkpoint is now demanded every 10.5 s |
+| `EmptyBucket.APackThatItTook...` waits for a doubt to end | Its rig's host never vouches. Both points must still be exact |
+| `StoreClock` wants a refusal for a warning. Two `Check` tests read a range that was not just written | The first is stricter. The others need an unchecked range |
+| Seventeen cases were deleted | Each was a second copy of one in `fixed/` |
 
 The reader upgraded a fill of 0.4.0 once while it ran, and four times after a kill. Its disk lost no write. Once `latest` lacked the last write, and the script had dropped the restore's messages.
 With a slow store that repeated: `latest` was held back, with its warning, until the disk had been compared, and then had the write. Meanwhile `status` said `protected`, and asked for no attention.
