@@ -16,4 +16,4 @@ This is what that fix leaves. Nothing more has been tried.
 
 ## Test
 
-`tests/known_issues/loss/locks-on-seaweedfs-keep-no-past.py` is expected to fail.
+`tests/known_issues/loss/locks-on-seaweedfs-keep-no-past.py` is expected to fail. It has no control, since two tries at one failed too. With a period of 14 days the packs were still dated anew within seconds, which 0.4.0 did not cause. With no lock, `--as-of` missed the newest catalogue, also in 0.4.0. That is not traced.

@@ -1,7 +1,7 @@
 """SeaweedFS dates a version anew whenever its lock is renewed. So after the packs are hidden, and renewed
 once more, no `--as-of` restores them.
 
-Right: a time from before they were hidden restores. CONTROL=1 has no lock to renew. `weed` must be on PATH.
+Right: a time from before they were hidden restores. `weed` must be on PATH.
 """
 
 import contextlib
@@ -16,8 +16,6 @@ import tempfile
 import time
 
 from case_lab import Lab, MiB, main, say, stamp
-
-CONTROL = bool(os.environ.get("CONTROL"))
 
 
 @contextlib.contextmanager
@@ -69,9 +67,7 @@ def seaweedfs():
 
 @main
 def scenario():
-    with seaweedfs() as url, Lab(
-        "--store", f"{url}/varve", *([] if CONTROL else ["--set", "store.lock=180s"])
-    ) as lab:
+    with seaweedfs() as url, Lab("--store", f"{url}/varve", "--set", "store.lock=180s") as lab:
         s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1")
         s3.put_bucket_versioning(Bucket="varve", VersioningConfiguration={"Status": "Enabled"})
         s3.put_object_lock_configuration(
@@ -95,7 +91,7 @@ def scenario():
         time.sleep(1.5)
         for key, _ in dates():
             s3.delete_object(Bucket="varve", Key=key)
-        before, end = dates(), time.monotonic() + (20 if CONTROL else 80)
+        before, end = dates(), time.monotonic() + 80
         while dates() == before and time.monotonic() < end:
             time.sleep(1)
         host.kill()
