@@ -84,6 +84,8 @@ class OldEstate:
         self.folder = folder
         shutil.unpack_archive(archive, folder)
         self.facts = json.loads((folder / "facts.json").read_text())
+        # Then its last bookmark was made while a host was still comparing its disk after a crash.
+        self.was_rechecking = (folder / "splitter/g@v.note.overwritten").exists()
         self.kit = folder / "configs/recovery-kit.toml"
         key = tomllib.loads(self.kit.read_text())["store"]["encryption_key"]
         settings = [OPTIONS["set"], f"store.encryption_key={key}"]
@@ -97,7 +99,9 @@ class OldEstate:
     def assert_points(self, from_store, but=()):
         for point, images in self.facts["points"].items():
             if point.split("@")[1] not in but:
-                restored = self.lab.restore(point, from_store)
+                restored = self.lab.fresh_path("restore")
+                unproven = point == "g@unshipped" and self.was_rechecking
+                self.lab.try_restore(point, restored, from_store, unproven=unproven, expect=0)
                 assert {image.name: digest(image) for image in restored.glob("*.img")} == images, point
 
     def read_the_store_alone(self):
