@@ -288,6 +288,8 @@ class Verdict:
         kinds = DOUBLE_FAULTS + (HOST_FAULTS if may_go_alone else ())
         for start, end in self.doubts[group]:
             during = self.clocks.here(replace(Point.at(group, start), latest=end))
+            if during.latest < self.writes["sent"].min():  # To set partitions up, everything was killed.
+                continue
             if self.faults and not any(
                 fault.kind in kinds or fault.meddles_with or fault.copies_lost or fault.loses_state
                 for fault in self.faults_between(during.earliest, during.latest)
