@@ -213,7 +213,7 @@ def test_doubt_and_a_host_that_is_given_up(lab, surfaces):
     group = lab.group("g")
     assert group["gaps"] == [] and group["unproven"][0]["from"] == line["since"]
     surfaces.browser.get(lab.process("node3")["url"] + "#/group/g")
-    surfaces.see("With a warning: acknowledged writes may be missing")
+    surfaces.see("Unproven: acknowledged writes may be missing")
 
 
 def test_what_dead_nodes_hide_is_unknown_and_not_none(lab, surfaces):
