@@ -19,7 +19,8 @@ def test_the_question_names_the_moment_and_its_warnings(lab, folder):
     (target := folder / "target").write_bytes(newer := os.urandom(MiB))
     refusal = lab.varve("restore", "g@latest", "--onto", f"v={target}", expect=2).stderr
     question = refusal[refusal.index("This overwrites") :]
-    assert f"{target} with g@{held_back['time']}" in question and held_back["warnings"][0] in question
+    warning = re.sub(r"(?<=`--unproven` gives is )\S+$", "", held_back["warnings"][0])  # That time moves on.
+    assert f"{target} with g@{held_back['time']}" in question and warning in question
     assert target.read_bytes() == newer
     assert f"varve rollback g@{held_back['time']}" in lab.varve("rollback", "g@latest", expect=4).stderr
 
