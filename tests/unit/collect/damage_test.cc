@@ -46,7 +46,7 @@ TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrGivenUp) {
       co_await sleep_for(3s);
       EXPECT_TRUE((co_await site.collect()).problems.empty());
       EXPECT_FALSE(store.objects().contains(base));
-      co_await site.expect_exact(co_await site.ship("later"));
+      co_await site.expect_labelled(co_await site.ship("later"));
     });
   }
 }

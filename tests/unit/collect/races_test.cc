@@ -52,6 +52,8 @@ void dedup_hit_at_every_step(uint64_t garbage_from, bool collector_dies) {
       if (collector_dies) site.kill(gate.held->node);
       gate.open();
       co_await collector.join();
+      // As a splitter does after a failover.
+      if (collector_dies) co_await site.save("g", make_record(RecordKind::kVouch, encode(Vouch{})));
       co_await sleep_for(70s);
       co_await expect_whole(site);
       co_await site.collect();
@@ -409,12 +411,12 @@ TEST(Collection, AClockThatJumpsForwardExpiresNothing) {
     co_await site.fill("g", 4);
     co_await sleep_for(3min);
     co_await site.collect();
-    co_await site.expect_exact(old);
-    co_await site.expect_exact(jumped);
+    co_await site.expect_labelled(old);
+    co_await site.expect_labelled(jumped);
     co_await sleep_for(10min);
     co_await site.collect();
-    EXPECT_EQ(co_await failure_of(site.expect_exact(old)), ErrorCode::kNotRetained);
-    EXPECT_EQ(co_await failure_of(site.expect_exact(jumped)), ErrorCode::kNotRetained);
+    EXPECT_EQ(co_await failure_of(site.expect_labelled(old)), ErrorCode::kNotRetained);
+    EXPECT_EQ(co_await failure_of(site.expect_labelled(jumped)), ErrorCode::kNotRetained);
   });
 }
 

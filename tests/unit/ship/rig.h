@@ -159,11 +159,16 @@ class Site {
   Task<CheckReport> check() { return await_job(admin, CheckRequest{.read_data = true}, kPatience); }
 
   // From the store alone, with nothing cached.
-  Task<> expect_exact(KnownPoint point) {
+  Task<> expect_exact(const KnownPoint& point) { return expect_exact_at(point.time, point); }
+
+  // By its label, as a bookmark names it, for one that the clocks cannot place.
+  Task<> expect_labelled(const KnownPoint& point) { return expect_exact_at(Resolved{point.time}, point); }
+
+  Task<> expect_exact_at(Point name, KnownPoint point) {
     const auto direct = store_.attach("reader");
     Archive archive({*direct, key}, 8 * kMiB);
     Source source(archive, point.group);
-    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, point.time)});
+    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, name)});
     const Bytes image = co_await moment->read(moment->volumes().begin()->first, 0, kVolumeSize);
     EXPECT_TRUE(image.text() == point.image) << "a point of " << point.group << " is wrong";
   }
