@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <map>
+#include <mutex>
 
 #include "base/runtime/machine.h"
 #include "base/runtime/poller.h"
@@ -167,7 +168,7 @@ struct EventLoop::State {
   Signal stop;
 
   std::optional<SpareTime> spare_time;
-  bool has_threads = false;
+  std::once_flag pools_started;
   size_t cores = usable_cores();
   std::optional<ThreadPool> compute{std::in_place, "varve-compute", cores, kComputeNiceness};
   std::optional<ThreadPool> brief{std::in_place, "varve-brief", cores, kComputeNiceness};
@@ -271,7 +272,7 @@ void EventLoop::compute_in_spare_time() {
 }
 
 void EventLoop::submit(Pool pool, Callback job) {
-  if (!std::exchange(state_->has_threads, true)) state_->start_pools();
+  std::call_once(state_->pools_started, [this] { state_->start_pools(); });
   if (pool == Pool::kUrgent) return state_->urgent->submit(std::move(job));
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
   const Duration offers = pool == Pool::kDeferrable ? SpareTime::kEagerOffers : SpareTime::kUsualOffers;
