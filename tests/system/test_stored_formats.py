@@ -135,6 +135,8 @@ class OldEstate:
             lab.start(name)
         assert "was removed" in lab.lab("start", "node5", expect=1).stderr
         self.assert_points(from_store=False, but=("lost",))
+        if self.was_rechecking:
+            lab.try_restore("g@unshipped", lab.fresh_path("refused"), expect=4)
         status = lab.json("status")
         assert [node["name"] for node in status["nodes"] if node["state"].startswith("drain")] == ["node4"]
         assert status["drills"]["g"]["passed"] and any("damage" in each for each in status["warnings"])
