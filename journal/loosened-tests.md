@@ -440,3 +440,18 @@ It compared each case in `tests/known_issues` with its tester's original, by syn
 
 The reader upgraded a fill of 0.4.0 once while it ran, and four times after a kill. Its disk lost no write. Once `latest` lacked the last write, and the script had dropped the restore's messages.
 With a slow store that repeated: `latest` was held back, with its warning, until the disk had been compared, and then had the write. Meanwhile `status` said `protected`, and asked for no attention.
+
+### The last changes, up to `5b15b1d0`
+
+Another model, which wrote none of them, read the changes since `6f8ac499`. It built nothing, and ran none of these tests. No seed or limit was changed, and all bytes are compared as before.
+
+| Change | Verdict |
+| --- | --- |
+| `test_doubt_and_a_host_that_is_given_up` looks for the console's new words | As strict |
+| `test_the_question_names_the_moment...` leaves out the time of the newest unproven moment | As strict. That time moves between the two commands. The moment to be written, and the rest of the warning, must still match |
+| `Collection.AClockThatJumpsForwardExpiresNothing` names its moments by label | Follows the rule: after a step of 400 days a time may be refused. Both must still restore, and then expire |
+| `Damage.ALostPackHoldsWhatIsOlder...` does so for its last moment | Follows the rule, but is wider than needed: the ending "overwritten" has right clocks, and no longer tries the time |
+| The host in `Collection.ACollectorMayDieAtEveryStep` vouches after the node's death | Follows the rule: while a copy is silent, moments await a witness. But it vouches unasked, and a splitter does so when told of the doubt. So this test would miss a leader that never tells |
+| `g@unshipped` is restored with `--unproven`, from the four fixtures that were captured during a recheck | Follows the rule while the host is away, though the refusal is not asserted. **Weaker** once it is back: the option stays, so nothing asks that the bookmark becomes exact. `latest` must have its bytes unasked |
+| `lab/promises` asks no cause for a doubt that ended before the first write | The cause is real: setting up partitions kills everything. No write of the load lies in such a doubt. It is wider than needed, since it also applies without partitions |
+| The case `locks-on-seaweedfs-keep-no-past` lost its control, which failed | **Weaker.** The case is the same, but nothing shows that it fails only for its stated cause. With no lock, `--as-of` missed the newest catalogue. That [is not traced](bugs/locks-on-seaweedfs-keep-no-past.md), may be another bug, and now has no test |
