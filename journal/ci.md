@@ -27,3 +27,18 @@ The time that this saved also pays for the upgrade from the last release, and fo
 
 - Editing a header during a build can leave ccache with an object that was compiled from the new text under the old text's key. We believe that this, and not the product, caused a few crashes in a virtual call; none came back in a clean build.
 - A run whose shell exits while a test has stopped a process gets SIGHUP from the kernel. Start it with `setsid`.
+
+## Merging seven large fixes at once
+
+The fixes after 0.4.0 were written side by side, and each passed its own tests. What we learnt from joining them:
+
+| What happened | What would have helped |
+| --- | --- |
+| Compiling took most of 32 cores for an hour. Five separate commits added fields to `group_state.h`, and each made every checkout rebuild hundreds of files | Gather the fields, and change that header once |
+| Two merges that git took cleanly did not build | One builder that follows `main`, which also fills ccache. It came late |
+| The change that made doubtful moments refusals landed last. Fourteen tests that it had never run with then failed, all since they, or a new judge, expected something else | Land the widest change first |
+| Only ThreadSanitizer found a flag that two threads wrote, half an hour before the end | Run `scripts/races` with any change to `base/runtime` |
+| At a load of 400 nothing finished, so four runs of the same suites told us less than one would have | One run of the whole suite, for everybody |
+| `bench.restarts` waited in vain for a loop device to go, twice. It passed in a mount namespace of its own. We take it that other new namespaces had copied its mount | `unshare -m` around any run beside others |
+
+pytest names its failures only at the end of a run, unless it has `-v`.

@@ -33,5 +33,9 @@ Prints draw no random numbers, so they can be added freely. One line for each re
 | `eecc067e` | About 1 in 110 | Most: a standby now follows a group without a volume that is being copied, and the judge did not know. 46: a late record hid a bypass whose report every journal then lost. 1166: a fill's refusal had other words than the simulated operator acts on |
 | `9e7ccf46` | About 1 in 90 | The same standbys. 155 and 960: a moment that was asked for as unproven counted as a later point. 404: `latest` stayed at a silent host's last word when another host joined |
 | `13a01338` | 4 of 2,000 | 1224 and 1702: [the product's](bugs/late-writes-label-passes-for-an-exact-time.md). 1139 and 1489: the simulated operator did not give `--unproven` for a bookmark that needed it |
+| `0f0afee9` | 4 of 2,000 | All from the fix of 1224: `status` named a time that was now refused |
+| `5b15b1d0` | None of 2,000 | |
+
+Seed 46 takes another course since, and its story has no unit test. No sweep went beyond 2,000 seeds.
 
 Each change had passed 60 seeds by itself. That finds nothing rarer than 1 in 30.
