@@ -36,7 +36,7 @@ The fixes after 0.4.0 were written side by side, and each passed its own tests. 
 | --- | --- |
 | Compiling took most of 32 cores for an hour. Five separate commits added fields to `group_state.h`, and each made every checkout rebuild hundreds of files | Gather the fields, and change that header once |
 | Two merges that git took cleanly did not build | One builder that follows `main`, which also fills ccache. It came late |
-| The change that made doubtful moments refusals landed last. Fourteen tests that it had never run with then failed, all since they, or a new judge, expected something else | Land the widest change first |
+| The change that made doubtful moments refusals landed last. Over a dozen tests that it had never run with then failed, since they, or a new judge, expected something else | Land the widest change first |
 | Only ThreadSanitizer found a flag that two threads wrote, half an hour before the end | Run `scripts/races` with any change to `base/runtime` |
 | At a load of 400 nothing finished, so four runs of the same suites told us less than one would have | One run of the whole suite, for everybody |
 | `bench.restarts` waited in vain for a loop device to go, twice. It passed in a mount namespace of its own. We take it that other new namespaces had copied its mount | `unshare -m` around any run beside others |
