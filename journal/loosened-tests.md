@@ -455,3 +455,11 @@ Another model, which wrote none of them, read the changes since `6f8ac499`. It b
 | `g@unshipped` is restored with `--unproven`, from the four fixtures that were captured during a recheck | Follows the rule while the host is away, though the refusal is not asserted. **Weaker** once it is back: the option stays, so nothing asks that the bookmark becomes exact. `latest` must have its bytes unasked |
 | `lab/promises` asks no cause for a doubt that ended before the first write | The cause is real: setting up partitions kills everything. No write of the load lies in such a doubt. It is wider than needed, since it also applies without partitions |
 | The case `locks-on-seaweedfs-keep-no-past` lost its control, which failed | **Weaker.** The case is the same, but nothing shows that it fails only for its stated cause. With no lock, `--as-of` missed the newest catalogue. That [is not traced](bugs/locks-on-seaweedfs-keep-no-past.md), may be another bug, and now has no test |
+
+### The checker's wait for shipping
+
+This was changed after [a run failed](bugs/held-back-latest-shows-protected.md#a-comparison-that-outlasted-a-test), whose cause is not established. `wait --shipped` has come to include the hosts' comparisons, which its 180 s never covered. The first version waited up to 420 s for those beforehand.
+
+Another model read that, and called it partly loosened: shipping got that time too, and the deadline passed in silence. Now the backlog must be gone within 180 s of the start, and a doubt that is open after 600 s fails the run. That reader has not seen this version. It also asked whether the comparison was slow or stuck, and that is still open.
+
+Nobody else has read one added assertion: a fixture's bookmark from a recheck must be refused without `--unproven`.

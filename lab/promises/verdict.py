@@ -24,6 +24,8 @@ from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_rest
 FOREVER = 2**63 - 1
 LONGEST_LAG = 300
 LONGEST_COLLECTION = 300
+LONGEST_BACKLOG = 180
+LONGEST_COMPARISON = 600
 UNCONFIRMED = 2 * SECOND  # so long before a leader's loss, its labels may be
 
 # These may leave moments unproven for good: the first in any group, the second in a `gap` group too.
@@ -66,7 +68,22 @@ class Verdict:
         self.outcomes: list[str] = []
         self.longest_waits: dict[str, float] = defaultdict(float)
 
+    def let_comparisons_end(self) -> None:
+        """After a power cut `wait --shipped` waits for those too, so each has a limit of its own."""
+        began = time.monotonic()
+        while True:
+            waited = time.monotonic() - began
+            shown = [self.cluster.group(group) for group in self.groups]
+            is_shipping = any(group["backlog_bytes"] for group in shown)
+            is_comparing = any(each["to"] is None for group in shown for each in group["unproven"] or ())
+            if not is_shipping and not is_comparing:
+                return
+            if waited > (LONGEST_BACKLOG if is_shipping else LONGEST_COMPARISON):
+                raise TimeoutError(f"{'shipping' if is_shipping else 'a doubt'} lasts after {waited:.0f} s")
+            time.sleep(1)
+
     def judge(self, gap_groups: list[str]) -> None:
+        self.let_comparisons_end()
         for group in self.groups:
             self.cluster.wait(group, "protected")
             self.cluster.wait(group, "shipped")
