@@ -75,7 +75,7 @@ class Trial:
             self.console.see("not-shipping", ".tiles")
             self.console.see("running")
             self.console.open("#/")
-            self.console.see("etcd does not answer", "#attention")
+            self.console.see("No node can use etcd", "#attention")
             with ThreadPoolExecutor(len(members)) as pool:
                 list(pool.map(self.lab.start, members))
 

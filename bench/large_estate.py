@@ -12,7 +12,7 @@ import math
 import random
 import sys
 import time
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -27,6 +27,7 @@ from lab.harness.exports import NbdServer
 from lab.harness.load import Load
 from lab.harness.programs import KiB, wait_until
 from lab.harness.web import get
+from lab.harness.seals import without_seal
 
 DAYS_KEPT = 400
 
@@ -71,7 +72,7 @@ def age_the_record(lab: Lab) -> None:
         return json.load(urlopen(f"https://{members[0]}/v3/kv/{method}", body, context=context))
 
     wait_until(lambda: "kvs" in call("range", today), "the record of today")
-    sums = call("range", today)["kvs"][0]["value"]
+    sums = b64encode(without_seal(b64decode(call("range", today)["kvs"][0]["value"]))).decode()
     for age in range(1, DAYS_KEPT):
         call("put", today - age, value=sums)
 

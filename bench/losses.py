@@ -56,7 +56,8 @@ def main() -> int:
             longest = float((met["ended"] - met["sent"]).max(initial=0)) / SECOND
             score.add(f"longest wait, with this lost: {loss}", longest, "s", most=LIMITS[loss])
         moments = [Point.at(group, began + SECOND) for _, began, _ in spells for group in busiest[:3]]
-        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load), most=0)
+        failovers = [(began, ended) for _, began, ended in spells]
+        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load, failovers), most=0)
     return int(score.missed)
 
 

@@ -17,8 +17,10 @@ import random
 import re
 import sys
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from subprocess import TimeoutExpired
 
@@ -30,6 +32,7 @@ from lab.harness.estate import Lab
 from lab.harness.load import Load
 from lab.harness.points import SECOND, Point, violations
 from lab.harness.programs import KiB
+from lab.promises.verdict import UNCONFIRMED
 
 RACKS = 3
 GROUPS_TO_JUDGE = 20
@@ -104,12 +107,28 @@ def start_load(lab: Lab, groups: list[str], args: argparse.Namespace) -> tuple[L
     return load, [volume.split("/")[0] for volume, _ in uris[:GROUPS_TO_JUDGE]]
 
 
-def count_wrong_restores(lab: Lab, groups: list[str], moments: list[Point], load: Load) -> int:
+def is_wrong(lab: Lab, point: Point, load: Load, failovers: Sequence[tuple[int, int]]) -> bool:
+    """Inside a failover a time may be refused as unconfirmed. It must then be one of its moments."""
+    images = lab.fresh_path("restore")
+    around = [(began, ended) for began, ended in failovers if began <= point.earliest <= ended]
+    result = lab.try_restore(point, images, expect=None if around else 0)
+    if result.returncode != 0:
+        if "that time is unconfirmed" not in result.stderr:
+            raise AssertionError(f"{point} is refused: {result.stderr}")
+        lab.try_restore(point, images, unproven=True, expect=0)
+        point = replace(point, earliest=around[0][0] - UNCONFIRMED, latest=around[0][1])
+    return bool(violations(point, images, [load.record]))
+
+
+def count_wrong_restores(
+    lab: Lab, groups: list[str], moments: list[Point], load: Load, failovers: Sequence[tuple[int, int]] = ()
+) -> int:
+    """`failovers` reach from a kill until all groups were seen to be protected."""
     images = lab.fresh_path("restore")
     lab.varve("restore", "--all", "--at", "latest", "--to", images, timeout=900)
     primaries = [path for group in groups for path in lab.primary(f"{group}/v0").parent.iterdir()]
     differ = sum(not filecmp.cmp(p, images / p.parent.name / p.name, shallow=False) for p in primaries)
-    return differ + sum(bool(violations(point, lab.restore(point), [load.record])) for point in moments)
+    return differ + sum(is_wrong(lab, point, load, failovers) for point in moments)
 
 
 def main() -> int:
@@ -150,6 +169,7 @@ def main() -> int:
             epochs = count_epochs(lab)
             hold_to(list(pids.values()), cores[: args.short_cores])
             time.sleep(args.shortage / 2)
+            killed = time.time_ns()
             lab.kill(*lost)
             time.sleep(args.shortage / 2)
             hold_to(survivors, cores[: args.cores])
@@ -157,6 +177,7 @@ def main() -> int:
             say("the cores are back")
 
             took = time_until_protected(lab, len(groups), args.patience)
+            failover = (killed, time.time_ns())
             score.add("until all groups are protected", took, "s", most=RECOVERY_LIMIT)
             score.add("epoch changes for each group", (count_epochs(lab) - epochs) / len(groups))
             score.add("times that a slow node was called down", count_in_logs(lab, SLOW_IS_DOWN))
@@ -167,7 +188,7 @@ def main() -> int:
         writes = load.writes()
         score.add("longest wait of a write", float(np.max(writes["ended"] - writes["sent"])) / SECOND, "s")
         moments = [Point.at(group, ended - SECOND) for group in busiest]
-        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load), most=0)
+        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load, [failover]), most=0)
     return int(score.missed)
 
 

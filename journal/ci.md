@@ -42,3 +42,36 @@ The fixes after 0.4.0 were written side by side, and each passed its own tests. 
 | `bench.restarts` waited in vain for a loop device to go, twice. It passed in a mount namespace of its own. We take it that other new namespaces had copied its mount | `unshare -m` around any run beside others |
 
 pytest names its failures only at the end of a run, unless it has `-v`.
+
+## Doing those fixes twice
+
+The next round of fixes was lost: CI failed on it, and no whole run had been made. We made many of them again, and learnt this:
+
+| What happened | What would have helped |
+| --- | --- |
+| Five checkouts each changed a wide header in their first ten minutes, and none landed a fix for 40. Beside testers, 32 cores compile about 90 files a minute | Land every new field first, build once, and only then branch |
+| Checkouts compiled the same file at the same time, since ccache shares only finished work. We put a lock for each source file around it, and did not measure the gain | That lock from the start |
+| Under AddressSanitizer the system tests take about 20 cores, so the idle class got almost nothing: its two builds and the linter were unfinished after 30 minutes. They do not "mostly wait" any more | Start the whole run an hour before its result is needed, on a quiet machine |
+| The system tests on the `dev` build took 12 minutes, and found every failure that the new code had caused | Run those after each batch |
+| The runs under AddressSanitizer, at a load of 150 to 300, found four more, each rare or slow and none from new code as far as we could tell: [a torn write](bugs/kill-tears-an-unacknowledged-write.md), a benchmark that asked for the instant of a failover, a share of the promise checker that needed over 1,700 s, and the one below | Expect one such failure in each crowded run |
+| `test_encryption_pins_its_last_clean_moment...` failed once: the metrics gave the group another state than `group show` had a moment before. They showed nothing of its leader's store, so we take it that this node missed the survey's 1.5 s. That is not confirmed, and nothing was changed | |
+| Of 10,000 seeds at `7a430f0c`, 19 failed, where its first 2,000 had passed | Sweep seeds that CI does not run |
+| We excused a failure after misreading the judge's message. A second reader ran the excuse, and found that it let junk pass | Try an excuse on a planted fault before relying on it |
+
+A later run of CI failed because its disk was full: killed runs had left 55 GB behind. A whole run needs about 25 GB of temporary files, and 7 GB of builds.
+
+## A full disk, and a whole run at last
+
+CI then failed once more, after 13 minutes, with exit code 2 and its output cut in mid-word. The labs' logs said `No space left on device`. Runs that we had killed had left over 30 GB in `/tmp`, since a check that fails keeps its evidence, and our checkouts took 19 GB more.
+We had watched the processors all day, and never the disk. A run needs about 25 GB there at its peak, sampled each minute, and 7 GB for its builds.
+
+The same commit, `bbe55064`, then ran beside eight other workers, at a load of 200 to 370. Its system tests took 47 minutes, and three of 742 failed. Each was the test's own mistake, which only a slow machine shows:
+
+| Test | Its mistake |
+| --- | --- |
+| `bench.losses` | It demanded a time 1 s after all nodes were killed, which may be unconfirmed. `bench.storm` had done the same, and we had only moved its time. One rule now serves both |
+| A share of the promise checker | It knew no comparison that outlasts its fault |
+| `test_whatever_is_wrong_with_other_volumes...` | It read a log once, where it had to wait for a line |
+
+Two shards of the unit tests ran into their 3,000 s, since they yield to everything else. At a normal priority they passed, in 18 minutes at a load of 170. On a nearly idle machine all unit tests take about 15 minutes.
+Four tests of MinIO had taken 45 to 80 s each. They were waiting for DNS to answer for a name under `localhost`.

@@ -1,6 +1,6 @@
-# What the fixes of 0.3.0 cost in speed
+# What the fixes cost
 
-Each bug's file says what its fix should cost. This is the measurement of them all together, so it cannot say what each costs by itself.
+Each bug's file says what its fix should cost. Those of 0.3.0 were measured all together, which cannot say what each costs by itself. [The last section](#the-fixes-after-7a430f0c) lists the costs of later ones.
 
 ## Method
 
@@ -79,3 +79,51 @@ Reduction is unchanged on these two streams. Every other median but LevelDB's la
 Shipping (0.9 s), the logs' lag (2 s) and CPU (8%) are worse in every run. We have not traced which fixes cost that.
 
 The restore's loss was [traced later](every-feature.md#why-a-small-restore-from-the-store-became-slower), and most of it won back.
+
+## The fixes after `7a430f0c`
+
+No benchmark compared these commits. *Timed* means a measurement, all of them rough. *Counted* means that the figure follows from the code, and nobody has measured what it does to a workload.
+
+### Work and space
+
+| Fix | Cost | How known |
+| --- | --- | --- |
+| [Reading new packs back](reading-back.md#cost) | MB for each CPU second: pages fell from 338–401 to 299–394, noise from 107–124 to 78–109, and gzip from 5 to 3 | Timed, with `-O1` on a very busy machine |
+| | A batch keeps its writes in memory until it is read back | Counted |
+| [Verifying bases](bugs/new-writes-lean-on-a-rotten-base.md) | Two requests for each base every six hours. A commit waits up to 5 s for them. Neither the store's bill nor `varve plan` includes that | Counted |
+| [Seals in etcd](etcd-damage.md#cost) | 12 bytes for each value. A member lists itself and one other every ten minutes | Counted |
+| [A node's mark in etcd](bugs/etcd-override-is-unchecked.md) | One more key in each commit, so a transaction has room for 126 operations. One synced page for each batch of commits, which a commit waits up to 100 ms for, also in a failover. Two more reads a second for each node | Counted |
+| [Comparing by 64 bits](bugs/comparisons-rest-on-32-bits.md) | A check reads whole pieces in the packs' order, fetches each pack's sums, and downloads packs from before 0.4.0. A background comparison repeats a span in which it found something | Counted |
+| [Judging a replacement's disk](bugs/replacement-refuses-some-disks-too-late.md) | A device that `--replace --fill` moves to is read twice | Counted |
+| [Noticing a bucket that was put back](bugs/rolled-back-bucket-is-not-detected.md) | Six listings of versions in each round of a search for a catalogue. If they hang, 10 s once in five minutes | Counted |
+| [Backdated markers](bugs/backdated-markers-defeat-as-of.md) | `--as-of` downloads a hidden version once more | Counted |
+| [A mirror's scrub](bugs/mirror-neither-scrubs-nor-locks.md) | It downloads itself each month, unless the store verifies in place | Counted |
+| [Withdrawing a grant](bugs/clone-grant-cannot-be-withdrawn.md) | A call to the leader and a read of etcd for each read of another host's volume | Counted |
+| [Revocations](bugs/one-lost-object-forgets-every-revocation.md), [interrupted moves](bugs/interrupted-move-waits-for-another-adopt.md) | Twice the requests for each list. One read of etcd a minute for each node | Counted |
+| [A pack that may come back](bugs/pack-that-comes-back-does-not-serve-its-text.md) | One more listing of etcd in each collection, which also downloads such earlier versions. One that never returns holds space until nothing may copy from it, or until `gc --accept-loss` | Counted |
+| [Salvage](bugs/drain-never-ends-beside-an-open-gap.md) | While a gap is open, the tail of a silent copy that has writes is read every 5 s | Counted |
+| [Announcements](bugs/stale-announcement-is-replayed.md), [silent hosts](bugs/dead-host-and-dead-node-hold-a-slow-groups-latest-back.md) | A splitter's first announcement takes two calls. A failover beside a long-silent volume takes one more round of clock readings | Counted |
+
+### Waits and refusals
+
+All of these are counted.
+
+| Fix | Cost |
+| --- | --- |
+| [Checked reads](checked-reads.md#what-it-costs) | On a disk that nothing has verified, first reads wait for the store. A range that history has lost holds its reader for two minutes. A crash during a check delays the start by up to 7.5 s. After a restart inside a gap, moments are unproven until the check ends, even if nothing was read |
+| [A leader that stood still](bugs/every-copy-reverted-is-called-exact.md) | If a `slow` group's host is dead while its leader stands still for over 2 s, the group's later moments stay unproven until that host returns or its volume is retired |
+| [A bound on what is uncommitted](bugs/large-writes-deadlock-two-logs.md) | A node's logs keep at most a quarter of its journal so. On 64 MiB, eight logs that wait for a dead node hold up that leader's others until they fail over |
+| [Copies that are cut off](bugs/paused-machine-mislabels-history.md#closed-copies-that-are-cut-off) | If half of the nodes are out of reach and every copy is then lost, all times since are refused, and not only the last 2 s |
+| [Dating a step of the clocks](bugs/times-just-after-a-step-back-give-earlier-writes.md) | Up to one round of times before the step is refused too: about a second, or 10 s in a large cluster |
+| [etcd's barrier](bugs/rejecting-firewall-fools-the-barrier.md) | A member's restart takes 150 ms more. One of five that restarts beside a stopped one waits 5 s, and joins anew |
+| [Silent nodes at an adoption](bugs/adopt-drops-the-journals-of-stopped-nodes.md) | A second site needs `--accept-loss` if as many nodes are silent as a group has copies, unless it had run for ten minutes before the bucket's last commit |
+| [Retries in an adoption](bugs/adopt-fails-on-an-unanswered-change.md) | With etcd or the store down for good, `adopt` fails one or two attempts later |
+| [A standby's expired moment](bugs/standby-overwrites-unseen-writes.md) | What it saves of a device takes room |
+| [A clone on a slow store](bugs/slow-node-stores-a-clone-again.md) | A batch of duplicates may wait 20 s, and not 3 |
+
+A model tester met these on the real programs, once each:
+
+- All nodes were paused for 3 s while one host of a group was dead. The live host's later moments stayed unproven, even after the dead host's volume was filled again, and `status` showed only the lag.
+- A `slow` group's volume moved back to a host that had crashed. The moments until that started stayed unproven, though it had never been bypassed.
+- The rollback that mends a disk which failed its check exits with 1 until the full copy has ended. The application is stopped meanwhile.
+- After all five members of etcd were killed, the four that returned were all up after 17 s. That one is timed.

@@ -24,7 +24,7 @@ The member holds its disk's lock and its port, so its old self is not running. I
 - **Entries.** Whatever it acknowledged came before that entry, and a majority without it now has the whole log up to there. A leader needs a vote from that majority, so it has all of it.
 - **Later terms.** It may have voted in a term after the barrier's. That candidate's log lacks the barrier, so nobody in that majority will vote for it.
 - **This term and earlier ones.** A paused leader or candidate of a forgotten term could still use it. With three members both others
-  took part in the barrier, so there is none. With five, each other member must answer a read or refuse the connection. If one stays silent for 5 s, the member joins as a new one, as before. A firewall that rejects, in front of a paused member, would fool this.
+  took part in the barrier, so there is none. With five, each other member must answer a read or refuse the connection. If one stays silent for 5 s, the member joins as a new one, as before. A firewall that rejects, in front of a paused member, [fooled this](bugs/rejecting-firewall-fools-the-barrier.md), so a refusal no longer counts.
 
 After that an old disk is a member that lags, which Raft allows. So it may vote before it has caught up, if the leader dies just then, but never before all that it forgot is safe without it.
 

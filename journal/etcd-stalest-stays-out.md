@@ -40,7 +40,7 @@ The second was a special case in `choose_etcd_return()`, and is deleted.
 
 ## What it does not cover
 
-Two disks that forget the same commit while its last holder is away, and an operator who says that no disk was put back when one was. The notes caught most such mistakes, and nothing does now.
+Two disks that forget the same commit while its last holder is away, and an operator who says that no disk was put back when one was. The notes caught most such mistakes, and [the nodes' marks](bugs/etcd-override-is-unchecked.md) do now.
 
 ## Cost
 

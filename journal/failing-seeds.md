@@ -39,3 +39,88 @@ Prints draw no random numbers, so they can be added freely. One line for each re
 Seed 46 takes another course since, and its story has no unit test. No sweep went beyond 2,000 seeds.
 
 Each change had passed 60 seeds by itself. That finds nothing rarer than 1 in 30.
+
+## Ten thousand seeds
+
+At `7a430f0c`, 19 of 10,000 failed, and none of them was among the first 2,000. They ran 533,837 simulated seconds, with 253,122 faults and 257,959 exact restores.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 3122, 3717, 4296, 4301, 7382 | [A standby refused its own moment](bugs/standby-refuses-its-own-moment.md) | Fixed |
+| 4571 | [A standby stuck at a moment that had become unproven](bugs/standby-sticks-at-a-moment-that-became-unproven.md) | Fixed |
+| 6230 | [Retention thinned a silent volume's last exact moment](bugs/retention-thins-a-silent-volumes-last-exact-moment.md) | Fixed |
+| 2071, 5710 | The judge's. A host that was away while another joined its group may be a snapshot from before a bypass, so the refusal was right | [The judge is mended](loosened-tests.md) |
+| 6442, 6892 | The judge's. It counted a standby's moment that lacked a volume as a point of the group | The same |
+| 4717, 6106 | [`latest` was dated inside a bypass](bugs/latest-can-be-dated-inside-a-bypass.md), and a standby took that date | Open |
+| 2813 | [A stale guess opened a dispute of clocks](bugs/stale-guess-opens-a-dispute-of-clocks.md) | Fixed |
+| 4535 | [A kill before a change was dated widened its gap](bugs/kill-before-dating-widens-a-gap.md) | Open |
+| 8664 | A standby's moment held a write from 36 ms later. It looks like [a paused machine's label](bugs/paused-machine-mislabels-history.md) | Not confirmed |
+| 9396 | `latest` was dated 6 s after its bytes. It looks like 4717 | Not confirmed |
+| 9043 | It looks like 2071 | Not confirmed |
+| 9047 | It looks like 3122 | Not confirmed |
+
+## The sweeps after that
+
+Each commit moves the random numbers, so a seed is one story only at its own commit.
+
+| Commit | Failed | Causes |
+| --- | --- | --- |
+| `b48ea5ed` | 8 of 2,000 | 585 and 1517: the new refusal of a held-back `latest` named only `--from`, so the simulated operator never went on. It now names `--supersede` too. 717, 1650 and 1739 log that refusal and time out alike, but were not traced. 249: [a reverted leader's own write](bugs/reverted-leaders-own-write-opens-a-gap.md). 1484: [a catalogue without a failover's doubt](bugs/catalogue-lacks-a-failovers-doubt.md). 1567: [a date from a fenced cluster](bugs/standby-takes-a-date-from-a-fenced-cluster.md). All four causes are fixed |
+
+## Three of 2,000 at `27729cde`
+
+| Seed | Cause |
+| --- | --- |
+| 20 | The judge's, below |
+| 34 | [An open bug](bugs/latest-can-be-dated-inside-a-bypass.md), through a standby. A pause in the same seed had no part in it |
+| 832 | [A pack that came back did not serve its text](bugs/pack-that-comes-back-does-not-serve-its-text.md). Fixed |
+
+In seed 20 the auditor asked a `gap` group to ship at 2.395 s. A host lost power at 2.747 s, having vouched up to 2.343 s, and was back at 6.7 s. The moments between are unproven, as [the manual says](../docs/overload.md).
+So the leader answered with 2.343 s, and `latest` in the store was that moment. The judge took any answer to promise the time of the question, unless a splitter had stopped cleanly, a node had stopped or a host was given up.
+`varve wait --shipped` does not: it compares the answer with the last write.
+
+Now, in a `gap` group, a question that falls in one of that group's absences promises at least the moment before it. The absences are the simulator's own record, with the second that a splitter may go unheard on each side. The answer can only raise that.
+
+## Seeds 2001 to 5000 at `24c72014`
+
+Ten failed.
+
+| Seeds | Cause |
+| --- | --- |
+| 2873, 4203, 4591 | The same complaint as 832. The first two pass with its fix, unshifted. The third was not tried |
+| 3591, 4082 | The judge's. A time lay in a dispute of clocks and in an unproven stretch. The judge allowed its refusal only for the first reason, and the product gave the second. Now either will do if the log lists both, and each still needs its fault |
+| 2646 | The judge's. Two collections healed one pack at once, and outbid each other up to its last version, which healing may store any number of times. The judge now allows that one key of a pack that was away |
+| 3253 | [A comparison waited for a lost position](bugs/comparison-waits-for-a-lost-position.md). Open |
+| 4904 | [Absent objects left a comparison's moments unproven](bugs/absent-objects-leave-a-comparison-unproven.md). Open |
+| 4674 | Not confirmed. A leader stood still for 2.3 s while both other nodes restarted. The correction was later taken for a step of most clocks, and its group refused every time since its start, and not only those since the pause |
+| 2692 | Not confirmed. Every node went back with its memory, and the gap took in a moment that the standby held. The bucket was adopted before the standby had moved on, so it refused to follow without `--take-back`. Why the gap reached back over a stored moment was not traced |
+
+At `39f24ba6` and at `aa697439`, only seed 1821 of the first 2,000 fails, of [that comparison](bugs/comparison-waits-for-a-lost-position.md). No later seed was swept at those commits.
+
+Seed 2068 failed on `27729cde` with the fix of 832, and without the judge's change for seed 20. It looks like that one, and was not traced.
+
+## The first 2,000 seeds at `91c5c2bb`
+
+Two failed, both by the simulator's own fault.
+
+| Seed | Cause |
+| --- | --- |
+| 630 | The judge's. Every copy was lost twice, a later gap took in the moment that the standby held, and then another cluster adopted the bucket. The standby keeps those bytes and asks for `--take-back`, as it should. Now the judge takes it back and then demands `latest` as before, but only after an adoption, and only if the store refuses the held moment as in a gap. By its description, 2692 above is the same |
+| 1470 | The harness's. A host that had started alone was refused as stale after the faults were over. It restarted, and its applications wrote for ever, while the judge waited for history to equal a resting primary. Such a host now stays at rest. The judge is unchanged |
+
+## Three seeds at `bf077de2`
+
+| Seed | Cause |
+| --- | --- |
+| 1118 | [An open bug](bugs/latest-can-be-dated-inside-a-bypass.md), through a standby, as seed 34 was. It is a known seed |
+| 1306 | The judge's, below |
+| 1384 | The judge's, below |
+
+The first guess for the last two was `6969ac95`, which changed the time that a wait for shipping answers. But in both the judge demanded a later moment than the answer, which it took from the time of the question.
+
+In seed 1306 a host was killed at 1.70 s, and its promise not to bypass ran out at 2.77 s. A wait at 3.28 s was answered with 2.77 s. The host lost power, and was back at 15.7 s.
+Since `d6a46855` such a silence stays unproven, so `latest` in the store was still 2.77 s, with a warning and with every saved write. The judge allowed that date only while the host was silent.
+Now it also does if `latest` is held back and a host has come back from a reboot since the shipped moment. The bytes must fit the date, and have every write that was saved before the question, or before the order if there was a bypass.
+
+In seed 1384 the host of a `gap` group was cut off at 1.50 s, went on alone at 2.37 s, and lost power at 2.69 s and at 5.41 s. The gap runs from 1.49 s, and the moments after it were unproven. So three waits were answered with 1.49 s, and `latest` was that moment.
+The judge took them to promise the moment before the absences, about 1.63 s, which is inside the gap. Now, if that moment falls in a stall that the simulator itself has recorded, a wait promises at least the moment before the stall. The answer can only raise that.

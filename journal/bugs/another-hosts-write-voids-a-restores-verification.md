@@ -1,6 +1,6 @@
 # Another host's write voids what a restore has verified
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -12,14 +12,12 @@ first-write.md says that such moments are exact for "an image as `restore` left 
 
 cli/restore.cc marks the image with the group's position. `check_from` in host/splitter/origin_start.cc sets `is_verified` only if the point has that very position, though this volume has not changed between the two.
 
-## How to avoid it
+## The fix
 
-Give `--from` the position that `restore` printed.
+Moments no longer depend on the mark, since [reads are checked](../checked-reads.md). Such an image's first reads wait for the store, unless `--from` has the position that `restore` printed.
 
-## What was tried
-
-No fix has been tried.
+We did not let the mark stand for every position at which the volume is the same. It names no group, so the image of a deleted group of that name would pass for an idle volume's.
 
 ## Test
 
-`tests/known_issues/hangs/another-hosts-write-voids-a-restores-verification.py` is expected to fail.
+`tests/known_issues/fixed/another-hosts-write-voids-a-restores-verification.py`.

@@ -1,6 +1,6 @@
 # A bypass that 0.4.0 recorded is said to have every acknowledged write
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,14 +10,14 @@ Under 0.4.0 a host was bypassed, acknowledged a write, and was lost. Its volume 
 
 0.4.0 stored an abandoned silence in `suspect` (`suspect_silence` in its stored/format/group_state.cc). `caveats_of` in history/point.cc takes all of that list for another program's writes. Nothing tells the old entries from the new.
 
-## How to avoid it
+## Fix
 
-Treat suspect stretches from before the upgrade as unproven, until they have expired.
+The state keeps what `suspect` had under 0.4.0 apart, as `older_suspect`. Refusing all of that would take days of sound moments, since one comparison's finding reaches back to the last.
+But a silence has no write, and it ends with its stretch, at a gap, or at a retirement. So a reader refuses a time or a bookmark in such a stretch only if it lies over 2 s after the last write before one of those ends (`history/older_bypass.h`).
+The refusal names that write's position, which has the same bytes. A pinned way back is still served.
 
-## What was tried
-
-No fix has been tried. Nothing in a group's state tells the old suspect stretches from new ones, so it needs a stored field.
+An idle moment just before another program's write under 0.4.0 is refused too, since it was stored in the same way. So is the last thinned point of such a stretch, if no write is known to follow it. `group show` lists both as restorable, with a warning.
 
 ## Test
 
-`tests/known_issues/wrong/bypass-that-0-4-0-recorded-is-called-whole.py` is expected to fail.
+`OlderBypass.OnlyTheQuietEndOfAnOlderStretchIsInDoubt`, and the case in `tests/known_issues/fixed/`.

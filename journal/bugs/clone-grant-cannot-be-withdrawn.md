@@ -1,19 +1,21 @@
-# A clone's grant cannot be withdrawn
+# A clone's grant could not be withdrawn
 
-**Found by** a model tester, in the manual, which admitted it. **State:** open.
+Found by a model tester, in the manual, which admitted it.
 
 ## How it showed
 
-An operator gives a host one point with a `for-host-NAME` bookmark. The host begins a clone, and stops. An administrator deletes that bookmark, and the fill's pin. The host can still read all of the point.
+An operator gave a host one point with a `for-host-NAME` bookmark. The host began a clone, and stopped. An administrator deleted that bookmark, and the fill's pin. The host could still read all of the point.
 
 ## Cause
 
-The host keeps its grant, and `node/history/origins.cc` does not ask whether the bookmark or the pin still exists.
+The host keeps its grant, and `node/history/origins.cc` did not ask whether the bookmark or the pin still existed.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+A host reads another's volume only while the point has its pin, or a `for-host-NAME` bookmark. A node asks for the bookmarks at each such read. At first it kept them for 2 s, in which a host on a quiet machine read all of the case's volume.
 
-## Test
+Ending the grant with the `for-host-NAME` bookmark alone would stop a live disk whenever an operator reused that name for the host's next clone. A refused read waits, and does not fail, so that giving the point again resumes the fill.
 
-`tests/known_issues/access/clone-grant-cannot-be-withdrawn.py` is expected to fail.
+## Test and cost
+
+The case. One more call to the leader, and a read of etcd, for each read of another host's volume. While etcd does not answer, a node goes by the bookmarks that it last saw, and one read in 10 s waits a second.

@@ -14,6 +14,20 @@ The splitter takes TCP's acknowledgement as proof that an older client lives. A 
 
 The proof itself was the attempt, and closed direct connections. NBD has no message that a server may send unasked.
 
+Behind a proxy, these two give the splitter the same bytes at the same times:
+
+| | One client, with two connections | A dead client and its successor |
+| --- | --- | --- |
+| 1 | It opens A, and later B | The first opens A, sends a write that the proxy holds, and dies. The second opens B |
+| 2 | A write on B is acknowledged | The same |
+| 3 | It sends a write on A | The proxy delivers the old write on A |
+
+The write must land in the first, and must not in the second. A hang-up on A comes only after that write, and as late as the proxy likes.
+So the only rule that closes it is one writing connection for each export over TCP, which ends the clients that use several.
+
+The 0.1 s of a client that was already connected could be closed. A build without that allowance was tried, with two TCP connections that rewrite one page in turn, as a database's log does. A write took 54 ms in the median, against 3 ms, since each waits for a delayed acknowledgement.
+Asking for proof only where two writes overlap would cost that load the same. It was not kept: that stops every such database in plain use, against a takeover that is quicker than any detection of a death.
+
 ## Test
 
 `tests/known_issues/loss/dead-tcp-client-overwrites-a-later-write.py` is expected to fail.

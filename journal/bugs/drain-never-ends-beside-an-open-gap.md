@@ -1,6 +1,6 @@
 # Drain never ends beside an open gap
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,11 @@ A volume is being copied again inside a gap, which can take days. One of the gro
 
 By reading: a silent copy stays listed while a gap is open (`node/log/leader.cc`; `unheard_copies.cc`), keeps a record (`copies.cc`), and so counts as held (`cli/node_members.cc`).
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The leader asked whether such a copy has anything to [salvage](node-reverted-with-its-memory-cuts-the-log-short.md#salvage) only once the gap's hosts were lost. It now asks as soon as the copy answers, and strikes it off if it has nothing.
+A copy whose writes would make a moment inside the gap is kept as before, and a drain waits for it: those writes are not shipped. Its tail is read every 5 s meanwhile.
 
-## Test
+## Tests
 
-`tests/known_issues/hangs/drain-never-ends-beside-an-open-gap.py` is expected to fail.
+`Salvage.ACopyWithNothingToGiveIsStruckOffWhileTheGapIsOpen`, and `tests/known_issues/fixed/drain-never-ends-beside-an-open-gap.py`. `Salvage.ASplitterThatStillCopiesIsLeftAloneAndTheWritesAreKept` shows the other side.

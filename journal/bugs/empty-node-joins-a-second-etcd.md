@@ -12,7 +12,8 @@ Members whose disks are all empty found a cluster, and a node with an empty disk
 
 ## What was tried
 
-No fix has been tried.
+Nothing was built. A node's mark in etcd is lost with its disk. The bucket shows that another cluster owns it, but so it does after a real loss of etcd, where the empty list is right.
+The live members could tell removed ones that they are out, but founders would then have to wait a guessed time at every first start.
 
 ## Test
 

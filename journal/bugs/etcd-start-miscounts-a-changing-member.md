@@ -12,7 +12,8 @@ Varve's list of members and Raft's cannot change in one step.
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+This is what that fix leaves. A change that is lost so is no longer lost in silence: [the node that made it](etcd-override-is-unchecked.md) finds its mark older, and no node uses that etcd.
+The miscount itself stands. Two voters could wait for an invited member, but one that was never started would then keep etcd down after every power cut.
 
 ## Test
 

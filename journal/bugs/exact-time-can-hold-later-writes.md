@@ -12,7 +12,8 @@ A label is checked against other clocks only as sharply as messages travel, and 
 
 ## What was tried
 
-No fix has been tried.
+To a copy, a label that is early looks like a slow message. Refusing the times from each unconfirmed label to the copy's receipt would be right for both, and [was built once](../confirmed-labels.md): 8 of 150 seeds then refused right times after an ordinary failover.
+Labelling each write by the copy's receipt would refuse nothing, but a label is in the record's hash before any copy has it. That has not been tried.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # While listings failed, revocations were neither stored nor read back
 
-Found by a model tester of the fixes. [The fix for a lost list](one-lost-object-forgets-every-revocation.md) had brought it, and it was never released.
+Found by a model tester of the fixes. [The fix for a lost list](one-lost-object-forgets-every-revocation.md) had brought it, and it was never released. **State:** fixed in part.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ A listing gets 3 s, and the search goes on without it. It is tried again each mi
 
 `RevocationArchive.DoesWithoutListingsAndTriesThemAgain`. While listings fail, `revoke` takes 3 s longer.
 
-`KnownIssue.FailingListingsStopRevocations` shows what is left, and is expected to fail.
+[A second object, and a copy on each node,](one-lost-object-forgets-every-revocation.md#the-newest-list) have since closed that too: `RevocationArchive.OutlastsALostListWhileListingsFail`.

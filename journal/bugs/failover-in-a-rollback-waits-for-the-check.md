@@ -12,8 +12,8 @@ A rollback is refused on an unchecked disk. A group has no whole point inside a 
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+No code was tried. A rollback writes only what history says differs, so on an unchecked disk its result would be called exact without being shown so. The check would have to go on through the rollback, against the target in the ranges that are done and against the old point in the others.
 
 ## Test
 
-None has been written.
+`tests/known_issues/hangs/failover-in-a-rollback-waits-for-the-check.py` is expected to fail.

@@ -6,6 +6,8 @@
 
 It lists as survived one damaged copy together with a power cut, uploads that are replayed to a store without its disk, and a pack that is lost while a journal has its writes. The first can open a gap. The second needs multipart uploads. The third does not hold after thinning.
 
+The same page gives a gap for two more pairs of faults that it calls survived: a host's crash beside one wiped and one restarted node, and a crash that leaves a sector unreadable.
+
 ## Cause
 
 The second is [a bug of its own](store-without-multipart-ships-to-the-wrong-disk.md). The others were not traced again.

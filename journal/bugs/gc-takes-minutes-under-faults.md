@@ -1,6 +1,6 @@
 # `gc` took minutes under faults
 
-Found by the models that develop Varve, by a model in the first check of 0.2.0, and by a model tester that checked a record of requests against the promises.
+Found by the models that develop Varve, by a model in the first check of 0.2.0, and by a model tester that checked a record of requests against the promises. **State:** fixed in part.
 
 ## How it showed
 

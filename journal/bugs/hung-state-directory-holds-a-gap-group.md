@@ -12,7 +12,12 @@ There the directory would hold the only record of the write.
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+This is what that fix leaves. Two ways were weighed, and neither was built.
+
+| Option | Why not |
+| --- | --- |
+| Go on, and keep the dirty ranges in memory | After a crash the note would say that the log has every write, so the splitter would vouch for moments that lack some |
+| Mark the note beforehand, for as long as the splitter runs | Every crash of a `gap` host would then be a gap and a whole copy |
 
 ## Test
 

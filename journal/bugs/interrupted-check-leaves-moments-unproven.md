@@ -1,6 +1,6 @@
 # An interrupted check leaves sound moments unproven
 
-**Found by** a model, by reading its own [fix](store-without-its-disk-fails-a-sound-check.md). **State:** open.
+**Found by** a model, by reading its own [fix](store-without-its-disk-fails-a-sound-check.md). **State:** fixed in part.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ The check gives that part up, and copies it from the disk, after which it cannot
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+[Checked reads](../checked-reads.md) narrowed it: moments are now exact without the check's verdict, unless something unchecked was copied or read.
+For the rest, the check would have to keep checksums of what it gives up, and compare them if the objects return. But once the disk's bytes are copied, nothing keeps the point's packs wanted, and the log has no record that makes an unproven stretch exact again.
 
 ## Test
 
-None has been written.
+`KnownIssue.AnInterruptedCheckLeavesMomentsUnproven` is expected to fail.

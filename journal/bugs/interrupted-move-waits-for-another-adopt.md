@@ -1,19 +1,19 @@
-# An interrupted move waits for another `adopt`
+# An interrupted move waited for another `adopt`
 
-**Found by** a model, by reading its own [fix](interrupted-move-leaves-new-points-spoiled.md). **State:** open.
+Found by a model, by reading its own [fix](interrupted-move-leaves-new-points-spoiled.md).
 
 ## How it showed
 
-If a move to a mirror is interrupted, new points stay spoiled until `adopt` is run again.
+If a move to a mirror was interrupted, new points stayed spoiled until `adopt` was run again.
 
 ## Cause
 
-No node ends a move by itself.
+No node ended a move by itself.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+Each node looks for the mark of a move once a minute. One that has seen it twice takes a turn, and does the rest. The operator's consent was given before the mark was written.
 
-## Test
+## Test and cost
 
-None has been written.
+`Mirror.TheNodesEndAMoveThatWasCutShortByThemselves`. One read of etcd a minute from each node.

@@ -1,6 +1,6 @@
 # Joined stretches of doubt take exact bookmarks along
 
-**Found by** a model, by reading its own [fix](hundredth-warning-spreads-over-exact-bookmarks.md). **State:** open.
+**Found by** a model, by reading its own [fix](hundredth-warning-spreads-over-exact-bookmarks.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,11 @@ Past 2,000 unproven or suspect stretches in a group's life, exact moments and bo
 
 The nearest two are joined with no look at bookmarks, and expired ones are never dropped.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+Unproven and suspect stretches now follow the rule for gaps. Past 2,000, each collection joins those that have only expired history between them, and past 10,000 the nearest, but never across a bookmark.
+The log itself, which knows no bookmarks, joins two only at 20,000, so that takes 10,000 new ones between two collections.
 
 ## Test
 
-None has been written.
+`OutageMerge.StretchesOfDoubtAreJoinedOnlyWhereNothingIsKept`.

@@ -12,8 +12,24 @@ By reading: a reader with only the kit knows only the gaps that were shipped. Th
 
 ## What was tried
 
-No fix has been tried. The bucket equals that of a plain stop, a bookmark and a shipment.
+No fix is possible that we can see. Take two runs. In both, the splitter stops cleanly, a bookmark is made and shipped, the store goes down, and the site is lost. In one, another program writes the primary during the stop. No process of Varve runs on that host then, and nothing reaches the bucket afterwards. So both runs leave the same bucket, and a reader with only the kit must answer alike.
+
+Refusing in both would refuse every moment after a host's last stop, and so the bookmark of a planned failover, and that of a machine that has been switched off for good. The bytes that are served are those that the volume had at the stop, with every write that Varve acknowledged.
 
 ## Test
 
 `tests/known_issues/wrong/kit-restore-serves-a-gap-with-no-warning.py` is expected to fail.
+
+## A second model's check
+
+**The proof does not hold, so this stays a bug.** The two buckets are alike. But both show that no splitter watched the primary at that moment, so that proves only that both must be refused.
+
+A `gap` group already does so: `latest` is the stop, which has every saved write, and later moments wait for the host. A `slow` group whose splitters have all stopped could do the same for a reader with only the kit.
+The way back from a second site stops its splitters and takes `latest`, so it would still work. Times and bookmarks after the stop would need `--unproven`, and would give the same bytes.
+
+While another host of the group writes on, that refusal would keep saved writes out of `latest`. There the argument stands. The case has one host, and nobody has tried the refusal.
+
+## That refusal, weighed
+
+It was worked through, and not built. `wait --shipped` must [name a time that the kit restores](wait-shipped-names-a-refused-time.md), and a bookmark that is made before it must restore too. A script that stops its splitters, makes a bookmark and waits would pass, and its bookmark would be refused once the site is gone.
+So would every scheduled bookmark of a machine that is switched off, in every disaster. The bug needs another program's write, a start in an outage of the store, and the loss of the site in that same outage. What it serves has every acknowledged write.

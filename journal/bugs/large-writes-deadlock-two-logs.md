@@ -1,6 +1,6 @@
 # Large writes deadlocked two logs, and livelocked on slow links
 
-Found by a model in the first check of 0.2.0. The second half had the name `slow-link-livelocks-epoch-changes`.
+Found by a model in the first check of 0.2.0. The second half had the name `slow-link-livelocks-epoch-changes`. **State:** fixed in part.
 
 ## How it showed
 
@@ -42,6 +42,18 @@ Only a backlog of over 4 MiB that has been on its way for 500 ms counts. Otherwi
 A write of over 2 MiB, and of over 1/4,096 of a journal, waits for one more round trip to each copy. On the slow links the six writes take under 23 s and 220 MB on each link, of which 134 MB are needed: the log still moves once, and a splitter that
 hears nothing for 8 s still sends again.
 
-Smaller writes get no room beforehand. To fill two journals of 64 MiB with those, some sixty groups would have to write 2 MiB in the same millisecond. A failover also copies its tail without asking first.
+## Dozens of smaller writes
 
-`KnownIssue.LargeWritesDeadlockTwoLogs` shows what is left, and is expected to fail.
+Writes of up to 2 MiB get no room beforehand, and 48 groups that wrote at one instant filled two journals of 16 MiB in the same way.
+
+| Option | Verdict |
+| --- | --- |
+| Get room for every write over 1/4,096 of a journal | A round trip for each 16 KiB on a journal of 64 MiB, one write at a time. And a log may have 2 MiB of yet smaller ones under way |
+| **A node's logs together keep at most a quarter of its journal in such uncommitted records** | Built. It needs no message |
+
+With two copies, what a follower has stored is committed. So three quarters of each journal are left for what can be shipped. `LargeWrites.NorDoDozensOfLogsWithSmallerOnes` tests two copies and three.
+On a small journal, many logs that wait for one dead node now hold up the other logs of their leader until they have failed over: eight of them on 64 MiB, and over a hundred on 1 GiB.
+
+## What is left
+
+By reading, and with no test: a failover copies its tail without asking first. And with three copies, a journal can hold the records of more than two other leaders that each wait for their third.

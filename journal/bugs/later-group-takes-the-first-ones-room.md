@@ -1,6 +1,6 @@
 # A later group takes the room of the one that was named first
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,14 +10,14 @@
 
 By reading: `ManyRestore` (history/restore_many.cc) opens up to 48 groups at once. Each runs `expect_scattered`, and so `fallocate` (history/restore.cc; `Image::lay_out`), before its turn to fetch. `ImageTarget::expect` compares each group alone with the free room, and sets none aside for those before it.
 
-## How to avoid it
+## Fix
 
-Where room may be short, restore the urgent groups with a command of their own.
+Groups are sized in their order. One that might not fit beside what the earlier ones have yet to write waits until they have ended, and then looks at the room again. Refusing it at once would be wrong if an earlier one fails, or lies on another file system.
 
-## What was tried
+## Cost
 
-No fix has been tried.
+Where room is short, groups do not overlap.
 
 ## Test
 
-`tests/known_issues/hangs/later-group-takes-the-first-ones-room.py` is expected to fail.
+`tests/known_issues/fixed/later-group-takes-the-first-ones-room.py`.

@@ -1,6 +1,6 @@
 # Crashes of leaders starved shipping
 
-Found by the models that develop Varve, as a regression since 0.2.0.
+Found by the models that develop Varve, as a regression since 0.2.0. **State:** fixed in part.
 
 ## How it showed
 

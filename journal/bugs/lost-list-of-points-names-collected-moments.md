@@ -1,6 +1,6 @@
 # A list of points that is made again names collected moments
 
-**Found by** a model, which [called it a limit](relisted-points-bring-back-collected-moments.md#the-limit). A model tester disputed that. **State:** open.
+**Found by** a model, which [called it a limit](relisted-points-bring-back-collected-moments.md#the-limit). A model tester disputed that.
 
 ## How it showed
 
@@ -10,10 +10,11 @@ History is thinned and collected, and its policy then gains a finer tier. The st
 
 The list is made again from today's policy, though it was the outcome of all earlier ones. The catalogue could carry those.
 
-## What was tried
+## The fix
 
-No fix has been tried.
+The catalogue keeps the last thinning under each policy: its tiers, its time, and how far it reached. A lost list is worked out by applying those in turn (`stored/catalogue/thinnings.cc`). Policies of which no point is left become one entry.
+A moment that only a passing pin kept, such as a volume's last clean one, cannot be worked out, and is left out as before.
 
-## Test
+## Tests and cost
 
-`tests/known_issues/truth/lost-list-of-points-names-collected-moments.py` is expected to fail.
+`ThinnedPoints.AListThatIsLostWithItsCopyNamesNoMomentThatAnEarlierPolicyHasDropped`, and the case. About 40 bytes in each catalogue for each policy. History that 0.4.0 thinned is taken to have had the first policy that is noted.

@@ -1,19 +1,39 @@
-# A mirror neither scrubs nor locks
+# A mirror neither scrubbed nor locked
 
-**Found by** a model tester, in the manual, which admitted it. **State:** open.
+Found by a model tester, in the manual, which admitted it. **State:** fixed in part.
 
 ## How it showed
 
-A pack rots in the mirror. Its audit reads only each pack's tail, so the mirror exits with 0 and copies nothing again, though the first bucket still has the pack. The mirror's `latest` cannot be restored.
+A pack rotted in the mirror. The mirror exited with 0 and copied nothing again, though the first bucket still had the pack. Its `latest` could not be restored. On a bucket with Object Lock, its packs came out of lock after one period.
 
 ## Cause
 
-[An audit](../mirror.md) reads only the tail of a pack that the mirror has already. Scrubbing and locking are a cluster's jobs, and a mirror has none.
+[An audit](../mirror.md) read only the tail of a pack that the mirror had already. Scrubbing and locking were a cluster's jobs, and a mirror has none.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+Each audit verifies a share of the packs, in place where the store can, and copies a damaged one again. It then reads back the points that may lean on it, and fails if they are not whole. The place of the scrub moves on only after that, so a restart forgets no rot.
 
-## Test
+The mirror runs the cluster's pass over locks, in a loop of its own, since audits stop when the first bucket fails and locks matter most then.
 
-`tests/known_issues/loss/mirror-neither-scrubs-nor-locks.py` is the case of the rot, and is expected to fail.
+| Option for the scrub | |
+| --- | --- |
+| Every pack in each audit | A daily download of the whole mirror |
+| A share by the clock, with no stored place | Packs between the scrub and the audit's end would be missed |
+| **A share after a stored place, and at least 64 packs** | Round in 30 days, and a small mirror is whole after each audit |
+
+Three holes were mended later.
+
+| Hole | Fix |
+| --- | --- |
+| A mirror that started while the first bucket failed, or refused its keys, exited before it had taken its own bucket, and renewed nothing | An existing mirror takes its bucket all the same. It checks the first bucket before it copies anything |
+| Keys that may not ask for the lock rule got one line in the log | If the bucket keeps versions, that is a failure, [as it is for a node](denied-lock-rule-reads-as-no-lock.md). Copying goes on |
+| By reading, an audit that only the locks had forced failed, and the next look cleared the trouble, since none was due | An audit that failed is due |
+
+## Tests and cost
+
+`Mirror.MendsRotInItsOwnPacksOrFailsUntilItCan`, `Mirror.RenewsItsLocksIfItStartsWhileTheFirstBucketIsDown`, `Mirror.CopiesButFailsWhileItsKeysMayNotLearnOfALock`, `test_a_mirror_renews_its_own_locks_and_frees_its_garbage`, and the case. Three more fields in the mirror's note, and one more note for each audit and pass.
+
+## What is left
+
+A deletion that lands very late can hit a pack that has come to be needed and was copied again. The next audit copies it once more, if the first bucket still has it. A pack has one key, so nothing else can keep such a request off it. `KnownIssue.ALateDeletionHitsAPackThatAMirrorHasCopiedAgain` shows it.

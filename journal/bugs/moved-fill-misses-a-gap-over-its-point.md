@@ -1,6 +1,6 @@
 # A moved fill misses a gap over its point
 
-**Found by** a model, by reading its own [fix](move-during-a-check-voids-history.md). **State:** open.
+**Found by** a model, by reading its own [fix](move-during-a-check-voids-history.md). **State:** fixed.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ After `volume move`, `wait --filled` misses a gap that is found over the fill's 
 
 ## Cause
 
-It does not find the fill's pin after the move.
+A fill's pin is named after the host that began it, and was looked for under the volume's present host.
 
-## What was tried
+## The fix
 
-This is what that fix leaves. Nothing more has been tried.
+The log keeps the host that a disk was first moved from. Looking under every host's name would need no field, but would also find the pin of a fill that another host had abandoned.
 
 ## Test
 
-None has been written.
+`HalfFilled.AGapOverItsPointIsReportedAfterAMove`.

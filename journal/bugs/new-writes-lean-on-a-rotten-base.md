@@ -1,6 +1,6 @@
 # New writes lean on a rotten base
 
-**Found by** a model, by reading its own [fix](base-whose-check-fails-counts-as-seen.md). **State:** open.
+**Found by** a model, by reading its own [fix](base-whose-check-fails-counts-as-seen.md). **State:** fixed in part.
 
 ## How it showed
 
@@ -10,10 +10,23 @@ A pack rots in its middle. New writes are stored as differences from it, since a
 
 A base is looked for once, by its last byte, and is not read again while a node has it cached.
 
-## What was tried
+## The fix
 
-This is what that fix leaves. Nothing more has been tried.
+A base is verified when a commit first leans on it, and again every six hours while commits do (`node/ship/base_watch.cc`). A rotten one is condemned, so the commit is made again without it, and a check begins at once.
 
-## Test
+| Option | |
+| --- | --- |
+| Verify every base for each commit | A database's commit leans on hundreds of packs. Rot a moment later spoils the same writes |
+| Download each base once | As many bytes down as up, on a link that restores need |
+| Every hour | A full disk cache names about 15,000 packs. By our estimate that doubles a cluster's requests |
+| **The store verifies it in place, every six hours. Where it cannot, 16 KiB a second are downloaded** | Built |
 
-`tests/known_issues/loss/new-writes-lean-on-a-rotten-base.py` is expected to fail.
+It begins while the commit's timeline is stored, and the commit waits 5 s for it at most. A leader whose predecessor did not live to ship does not wait.
+
+## What is left
+
+A base that rots between two verdicts, or that finds no turn: 32 are verified at a time, and a store that cannot verify in place gets only that share of downloads.
+
+## Tests and cost
+
+`RottenBase.*`, and the case. `KnownIssue.NewWritesLeanOnABaseThatRotsAfterItsVerdict` shows what is left. Two requests for each base and two for each commit that has a new one, and up to three more round trips in that commit.

@@ -1,6 +1,6 @@
 # No bypass after a reboot
 
-**Found by** a model tester, in [the design's entry](../bypass.md#a-right-that-no-snapshot-brings-back). **State:** open.
+**Found by** a model tester, in [the design's entry](../bypass.md#a-right-that-no-snapshot-brings-back). **State:** [a limit](#a-second-models-check).
 
 ## How it showed
 
@@ -12,8 +12,28 @@ Such a host has the same disks as one that went back to before its group gained 
 
 ## What was tried
 
-No fix has been tried.
+We looked for a fix, and believe that none keeps the other promises.
+
+| | The history | What is promised |
+| --- | --- | --- |
+| 1 | The only host reboots in an outage, and is bypassed | Its writes go on |
+| 2 | The group gains a host. The first dies, and the second writes on | Those moments are served |
+| 3 | As 2, and the first boots from an older snapshot, cut off, and is bypassed | No torn group |
+
+The host has the same disks, memory and messages in 1 and 3, and the cluster the same messages in 2 and 3. So one of the three must go. Giving up 2 is what `--on-overload gap` does, and giving up 3 is a wrong answer.
+A group that was declared to have one host for good would escape, since it has no 2, but that is a new setting.
 
 ## Test
 
 `tests/known_issues/hangs/no-bypass-after-a-reboot.py` is expected to fail.
+
+## A second model's check
+
+**The proof holds, so this may be called a limit.** Varve refuses both histories that it cannot tell apart. We tried four ways round it.
+
+| Design | Why it fails |
+| --- | --- |
+| Tell nodes that are down from a cut | A firewall can give either a refusal or silence |
+| A counter outside the snapshot, in a TPM or a hypervisor | Not every host has one, and a virtual TPM can go back with its machine |
+| Bypass, and report the gap afterwards | The torn moments have been served by then |
+| Take the operator's word that the host has not gone back | Nothing can check it, and a wrong word tears the group |

@@ -328,7 +328,7 @@ By reading, so may a live host after the nodes were down for a minute, since the
 | An operator closes the gap from another disk, or retires the volume, before the salvage | The volume has a later history by then, and the copy is told to drop its records. Only a history that branches could keep both |
 | The copy is away for longer than every write is kept, and the gap began before one of its volumes' last writes in the log | The parting is thinned away. The gap's start stands in only where the volume was the same then. The copy keeps its records, and the leader logs why |
 | A volume was added inside the gap, or the lost records end inside a copy, a step or a rollback | There is no whole content to go back to, or to end with. The writes up to the last whole one come back in the second case |
-| Two silent copies are damaged in different places | The first to answer gives what it has |
+| Two silent copies are damaged in different places | They are [joined](salvage-drops-more-than-listed.md#two-damaged-copies) only if both answer by then |
 
 ## A failover asks its new copies
 

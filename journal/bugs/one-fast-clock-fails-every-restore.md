@@ -1,6 +1,6 @@
 # One fast clock fails every restore
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,13 @@ The wall clock of one node of three jumps three years ahead, past the end of the
 
 By reading: `node/access/credential_list.cc` goes by the node's own clock; one node's refusal ends a search (`protocol/cluster_client.cc`).
 
-## What was tried
+## Fix
 
-No fix has been tried.
+A node judges a person's certificate by the cluster's time for each message, as it did tokens. A handshake takes dates that are right by that time or by the node's own clock (`TlsNetwork::judge_dates_by`),
+since [the cluster's time alone can strand the nodes](corrected-clocks-leave-the-nodes-apart.md).
+
+A node that *starts* under such a clock has no cluster's time yet. It reaches no other node and leads nothing, so it counts as down.
 
 ## Test
 
-`tests/known_issues/hangs/one-fast-clock-fails-every-restore.py` is expected to fail.
+`test_one_clock_past_the_certificates_ends_fails_nothing` in `tests/system/test_clocks.py`, and the case in `tests/known_issues/fixed/`.

@@ -1,6 +1,6 @@
 # One lost object made etcd's recovery forget every revocation
 
-Found by a model tester of the operator's tools. It takes two faults, any time apart.
+Found by a model tester of the operator's tools. It takes two faults, any time apart. **State:** fixed in part.
 
 ## How it showed
 
@@ -21,13 +21,15 @@ The search for the newest list began at 1, and took the first missing number for
 
 The newest eight that are listed are read and merged, in case the newest is damaged. Reading all would cost each start of a node the square of the number of revocations.
 
-## What is left
+## The newest list
 
-If the newest list is lost together with etcd, the revocations that only it had are forgotten. While a node runs, it stores that list again within about a minute.
-The lists are not among the objects whose Object Lock is renewed: that set is also what `adopt --as-of` takes back, and a revocation must never be.
+That left one case: the newest list is lost together with etcd, and nothing remembers that it existed. So we took the first option after all, and added a copy that does not depend on the store.
 
-## Test and cost
+Each list is stored twice, and a node stores it anew within a minute if either object goes. Each node also keeps the revocations on its disk, which a recovery of etcd leaves alone, and gives them to etcd when it starts.
+That covers hosts and nodes too, whom we could not shut out on a doubt without stopping every application.
 
-`RevocationArchive.ALostListHidesNoLaterOne`. One listing at each start of a node, which [at first had to succeed](failing-listings-stop-revocations.md).
+To forget a revocation now takes both objects, most of etcd's disks and every node's disk, under the same authority.
 
-`KnownIssue.OneLostObjectForgetsEveryRevocation` shows what is left, and is expected to fail.
+## Tests and cost
+
+`RevocationArchive.ALostListHidesNoLaterOne` and `OutlastsTheLossOfTheNewestList`. One listing at each start of a node, which [at first had to succeed](failing-listings-stop-revocations.md). Twice the requests for each list, and one small file on each node.

@@ -12,8 +12,10 @@ The device still holds the retired volume, which the standby keeps.
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+No code was kept. Two ways were thought through. The step could treat the device as a disk that holds something else, and save what differs. But the retired volume would then be whole nowhere, once that step's moment has expired. Or the group could stop until an operator decides, which leaves all its volumes behind over a matter of placement. What would work is to copy the retired volume into a file first, as a long step of its own.
+
+The warning now comes with the step that gives the new volume its file, and says how to give it the disk. The case used to pass on such a warning, and now demands the disk.
 
 ## Test
 
-None has been written.
+`tests/known_issues/truth/onto-does-not-follow-a-reused-name.py` is expected to fail.

@@ -1,6 +1,6 @@
 # Outvoted clocks give other writes
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed in part.
 
 ## How it showed
 
@@ -10,10 +10,18 @@ The nodes and the store share a time server that is 5 s fast, and the hosts are 
 
 By reading: `stored/format/clock_readings.cc` doubts the nodes only if both the store and the hosts are against them.
 
-## What was tried
+## Fix
 
-No fix has been tried. A reading has the hosts' median and no count, so many right hosts look like one wrong one.
+Two or more hosts that agree on a lead of over 500 ms, and are most of those that the leader hears, now dispute its time whatever the store shows. The log notes that as it does any dispute, so nothing new is stored.
+The times are refused from the start of the lead, and are served again if the hosts come over to nodes that have not moved. The dispute outlasts a host that falls silent.
+
+The price: if it is the hosts that share a wrong time server, their times are refused until it is mended, and for good if the leader changes first. Bookmarks, positions and `latest` work.
+
+## What is left
+
+A leader that hears only one host. Hosts are told apart by their credentials, and the case's three splitters had one. To that leader, nodes and a store that are 5 s fast are the same as one host that is 5 s slow: every difference between two clocks is equal.
+Refusing there would let any one host's clock take its group's times, which `StoreClock.ClearsATimeThatOnlyAWrongHostDisputes` forbids. Nodes could tell each other of their hosts, which would leave only a cluster with one host. That is not built.
 
 ## Test
 
-`tests/known_issues/wrong/outvoted-clocks-give-other-writes.py` is expected to fail.
+`StoreClock.DoesNotOutvoteSeveralHosts`, and `tests/known_issues/fixed/several-hosts-clocks-are-outvoted.py`. `tests/known_issues/wrong/outvoted-clocks-give-other-writes.py` has one host, and is expected to fail.

@@ -1,6 +1,6 @@
 # An overloaded machine misses two bounds
 
-**Found by** the system tests, [under load](../leads.md#ideas-that-are-not-built). **State:** open.
+**Found by** the system tests, [under load](../leads.md#ideas-that-are-not-built). **State:** fixed in part.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ At a load of 300 on 32 cores, a clone stored half or more of its source again. A
 
 ## Cause
 
-Not traced.
+The clone's half is [a bug of its own](slow-node-stores-a-clone-again.md), and is fixed. The splitter's is not traced.
 
 ## What was tried
 
-No fix has been tried.
+No fix of the splitter's memory has been tried. At `b48ea5ed`, on a busy machine, it took 109 to 134 MB, and too much in three runs of ten.
 
 ## Test
 
-The clone's test in `tests/system/test_fill.py` and the memory's in `tests/system/test_neighbours.py` fail only under such a load. None is expected to fail.
+The memory's test in `tests/system/test_neighbours.py` fails only now and then. None is expected to fail.

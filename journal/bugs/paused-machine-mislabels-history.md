@@ -1,6 +1,6 @@
 # A leader whose machine was paused labelled writes too early
 
-Found by a model tester of the core.
+Found by a model tester of the core. **State:** fixed in part.
 
 ## How it showed
 
@@ -134,3 +134,11 @@ We tried to argue that the first is a limit, since to the copy a pause looks lik
 It is within the [stated precision](../../docs/design/time.md#precision), which allows a write's own time in flight.
 
 For the second we looked at `unconfirmed_after`, which a successor already turns into a lasting warning. But a reader waits while that is set and no host objects. So with half of the nodes down, every restore to a recent time would fail. It needs a field of its own, and was not built.
+
+## Closed: copies that are cut off
+
+A leader whose copies are not most nodes now logs `borne_out_until` once 2 s have passed without a round that most nodes bore out, before it labels another write. A successor that finds no running copy leaves the times from then on unconfirmed. No reader waits for that field, and the next good round clears it.
+At first every log noted it, idle or not. On slow processors rounds are late, and those records added to the overload.
+
+The price: if half of the nodes are out of reach and every copy is then lost, the times since are refused, and not only the last 2 s. A failover with a running copy did that already.
+`Log.PausedCopiesThatAreCutOffAndThenLostLeaveNoWrongTimeExact` replaces the known-issue test. The short pause [is left](exact-time-can-hold-later-writes.md).

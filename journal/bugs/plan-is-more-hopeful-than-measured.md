@@ -1,6 +1,6 @@
 # `varve plan` is more hopeful than the measurements
 
-**Found by** a model tester, who compared the manual's pages. **State:** open.
+**Found by** a model tester, who compared the manual's pages. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@
 
 Its defaults are from an earlier set of runs.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+No default is now above the median of the last runs: 185 MB/s at 6.1 to 1, and 8.1 to 1 with all data cached. The manual's example needs journals of 518 GB, where it said 359 GB.
 
 ## Test
 
-`tests/known_issues/truth/plan-is-more-hopeful-than-measured.py` is expected to fail.
+`tests/known_issues/fixed/plan-is-more-hopeful-than-measured.py`.

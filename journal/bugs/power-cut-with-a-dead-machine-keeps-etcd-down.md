@@ -12,7 +12,8 @@ Two disks cannot show that the third has nothing newer, so the stalest stays out
 
 ## What was tried
 
-No fix has been tried.
+Nothing was built. Now that [nodes check etcd against their marks](etcd-override-is-unchecked.md), the two could start by themselves and leave an old disk for the nodes to find.
+But only the node that made a commit can miss it, and that node may be on the dead machine. A wait would become a silent loss.
 
 ## Test
 

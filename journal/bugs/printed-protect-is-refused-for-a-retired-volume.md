@@ -1,6 +1,6 @@
 # The `protect` that a restore prints is refused for a volume that was retired since
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -12,14 +12,13 @@ recover-edge-cases.md lists the refusal, but recover.md says that every restore 
 
 By reading: `ProtectCommand::add_restored` (cli/protect_command.cc) claims the point for the whole group, without asking which of its volumes are still present. `pin_origin` (node/history/origins.cc) gives a host only its present volumes.
 
-## How to avoid it
+## The fix
 
-As the refusal says, leave `--from` out for the retired volume: give `--from GROUP/VOLUME@POINT` for each of the others.
+If a restored volume has been retired, the command gives each of the others a `--from` of its own, and that one none. It is then protected as a new volume.
+Letting the splitter pass over a `--from` for such a volume would have served a disk on a claim that nothing had checked.
 
-## What was tried
+A standby's report [was mended later](standby-prints-a-protect-that-is-refused.md).
 
-No fix has been tried.
+## Tests
 
-## Test
-
-`tests/known_issues/hangs/printed-protect-is-refused-for-a-retired-volume.py` is expected to fail.
+`test_the_printed_command_serves_a_volume_that_was_retired_since`, and `tests/known_issues/fixed/printed-protect-is-refused-for-a-retired-volume.py`.

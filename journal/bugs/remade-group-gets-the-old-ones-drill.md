@@ -1,6 +1,6 @@
 # A group that is made again gets the old one's drill
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,14 +10,10 @@ A `drill g --from-store KIT` was running its command while `g` was deleted and c
 
 By reading: `DrillService::record` (node/history/drills.cc) takes the id of whichever group has that name when the drill ends. cli/drill.cc knows the id that it read, but does not send it.
 
-## How to avoid it
+## Fix
 
-Stop a group's drills before deleting it.
-
-## What was tried
-
-No fix has been tried.
+The command sends the id of the group that it read, and a node refuses the result if another group has the name. A command of 0.4.0 sends none, and is taken as before.
 
 ## Test
 
-`tests/known_issues/truth/remade-group-gets-the-old-ones-drill.py` is expected to fail.
+`tests/known_issues/fixed/remade-group-gets-the-old-ones-drill.py`, and `Drills.AnotherGroupOfThatNameDoesNotGetTheResult`.

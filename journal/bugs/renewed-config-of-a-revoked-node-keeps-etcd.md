@@ -1,6 +1,6 @@
 # etcd let in the renewed config of a revoked node
 
-Found by a model tester of the operator's tools. It takes no fault.
+Found by a model tester of the operator's tools. It takes no fault. **State:** fixed in part.
 
 ## How it showed
 
@@ -19,9 +19,16 @@ etcd refuses serials, and Varve can give it only those that are listed. A node l
 | Refuse a renewal while the cluster does not answer | An expired cluster could never be renewed |
 | **List it at the renewal, if the cluster answers** | Otherwise the command says what that leaves open |
 
+## While no node answers
+
+The renewal is then entered in the bucket's list of revocations, from which the nodes take it: `test_etcd_refuses_a_config_that_was_renewed_while_no_node_answered`.
+
 ## What is left
 
-A config that was renewed while no node answered, and has never started. Its serial is known to nobody but its holder.
+A config that has never started, and was renewed with `--trust-again` while the store was down too, or by an earlier release. Its serial is known to nobody but its holder.
+[The case](../../tests/known_issues/access/renewed-config-of-a-revoked-node-keeps-etcd.py) is expected to fail.
+
+A serial that follows from the old one could be revoked unseen. But then a revocation from before the renewal would reach it too, and `--trust-again` could not work.
 
 ## Test and cost
 

@@ -14,8 +14,7 @@ Nothing checked that a store keeps the date.
 
 Each pass lists the oldest version that it has renewed once more. If the date has moved, the pass fails with that reason, and `status` says `locks-not-renewed` from the first passes on. The locks are still set.
 
-That is only detection. `cluster create --lock` does not refuse such a store yet, and its past still cannot be read.
-The tester's case passed once, and has failed twice since on a busy machine: `status` was still content when it asked. So it is expected to fail again.
+That is only detection. On SeaweedFS itself the date is now [read from the version's id](locks-on-seaweedfs-keep-no-past.md).
 
 ## What else was considered
 

@@ -1,6 +1,6 @@
 # A repeated restore passes a changed image, with a warning
 
-**Found by** a model, by reading its own [fix](repeated-restore-calls-a-changed-image-verified.md). **State:** open.
+**Found by** a model, by reading its own [fix](repeated-restore-calls-a-changed-image-verified.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ A restore of two groups finishes the first, and fails on the second. The first's
 
 The manual allows using a finished image, so the change is no failure.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+That group fails, and its image is left as it is. The others are restored, and the printed `protect --from` no longer claims that the image holds the point.
+
+## Cost
+
+Once a finished group is in use, a repeated command exits with 1 unless it leaves that group out.
 
 ## Test
 
-`tests/known_issues/truth/repeated-restore-passes-a-changed-image.py` is expected to fail.
+`tests/known_issues/fixed/repeated-restore-passes-a-changed-image.py`.

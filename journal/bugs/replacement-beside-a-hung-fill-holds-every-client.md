@@ -13,7 +13,7 @@ The old splitter had paused its clients, and waited for the fill's write without
 ## Fix
 
 The wait ends a second after the stop's own limit. The old splitter then refuses, and starts its other volumes again. The hung one starts once its write has ended.
-The other volumes still wait for about 11 s in each try. Waiting beforehand for a moment without writes would spare that, but a busy fill may have no such moment, and the disk could hang just after it.
+The other volumes still waited for about 11 s in each try, until [that was mended](replacement-beside-a-hung-fill-pauses-other-volumes.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A replacement beside a hung fill pauses the other volumes
 
-**Found by** a model, by reading its own [fix](replacement-beside-a-hung-fill-holds-every-client.md). **State:** open.
+**Found by** a model, by reading its own [fix](replacement-beside-a-hung-fill-holds-every-client.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,11 @@
 
 The old splitter waits for the fill's write only after it has paused every client.
 
-## What was tried
+## The fix
 
-This is what that fix leaves. Nothing more has been tried.
+Before it pauses anyone, the old splitter waits for the edits that are under way just then, and refuses if one takes 10 s. Later ones do not count, so a busy fill needs no moment without writes, which is why waiting beforehand had been rejected.
+A disk that begins to hang during the replacement itself is still found by the stop, as any primary's would be.
 
 ## Test
 
-None. In one run of the earlier bug's case, no write waited for 5 s.
+`test_a_fill_whose_write_hangs_refuses_a_replacement_and_goes_on_later` now requires that the old splitter never tried to stop its volumes.

@@ -12,7 +12,12 @@ Only the reload keeps a copy of the old program, so an earlier restart has only 
 
 ## What was tried
 
-No fix has been tried.
+Nothing was built. The package could keep the old program as it is installed.
+
+| Where | Why not yet |
+| --- | --- |
+| Beside the new program | No process may remove it there, so every later start of a splitter would first ask the cluster for its release |
+| In each process's directory | The package knows only the default ones, and would write as root where another user decides what a name leads to |
 
 ## Test
 

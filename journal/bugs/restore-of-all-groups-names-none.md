@@ -1,19 +1,19 @@
-# A restore of all groups is audited without their names
+# A restore of all groups was audited without their names
 
-**Found by** a model, by reading its own [fix](restore-of-many-groups-audits-only-the-first.md). **State:** open.
+Found by a model, by reading its own [fix](restore-of-many-groups-audits-only-the-first.md).
 
 ## How it showed
 
-`restore --all` is audited by those words, so the audit log does not say which groups were read.
+`restore --all` was audited by those words, so the audit log did not say which groups were read. Nor did it for `recover`.
 
 ## Cause
 
 An entry is made from the command's words, before its groups are known.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+Both commands add a second entry with their groups, before they read any.
 
 ## Test
 
-`tests/known_issues/access/restore-of-all-groups-names-none.py` is the case of the first, and is expected to fail.
+The case.

@@ -1,6 +1,6 @@
 # A revoked node kept etcd
 
-Found by a model that reviewed the code.
+Found by a model that reviewed the code. **State:** fixed in part.
 
 ## How it showed
 
@@ -28,7 +28,24 @@ The companion starts before its member, follows that list, and dies with the mem
 
 One small process and one watch for each member. A node that was revoked while it was down no longer learns that from etcd: it waits, and its log names the possibility.
 
+## Connections that were open
+
+etcd never looks at the list again for a connection that is open, and has no call that closes one. At first the manual said to restart the members.
+
+| Option | Verdict |
+| --- | --- |
+| The companion restarts its member | All would restart at once, or would need turns, and a cluster with a dead member would lose its quorum |
+| Destroy the sockets through `sock_diag` | It takes `CAP_NET_ADMIN`, and the service has no capability |
+| Close only those from the node's address | A stolen config works from any address |
+| **The companion takes each of the member's sockets with `pidfd_getfd`, and shuts it down** | Built (`node/etcd/connections.h`). It needs only the same user, and the member's leave under Yama |
+
+The list is written first, so a connection is either refused or among those that are closed. The closing waits for 2 s, since `revoke` writes several entries, and an honest node stops only if it hears of them.
+
+All nodes and members then connect again, once for each revocation of a node. If the kernel refuses, the member's log says to restart it. Our machine has no Yama, so that leave was not tried.
+
+`test_a_revoked_nodes_open_connections_to_etcd_end_though_a_companion_is_paused` covers both ports of every member, and [the case](../../tests/known_issues/fixed/revoked-node-keeps-etcd.py) passes.
+
 ## What is left
 
-etcd never looks at the list again for a connection that is open, and cannot be told to close one. Restarting the members does. A node that has not run this release has not entered its certificate.
+A node that has not run this release has not entered its certificate.
 Whoever had a node could change anything in etcd before the revocation, and has the store's keys, so [security.md](../../docs/security.md) still advises a new cluster after a theft.

@@ -17,7 +17,7 @@ A new epoch under the same leader is not told to it, so its `locations_` keep th
 ## Fix
 
 Every 2 s a splitter asks where one of its groups is, in turn. Each answer names that log's copies and four nodes at random. It costs two small requests for each host, however many volumes it has.
-What it has learned still goes at a restart, so its config must name one node that runs.
+What it has learned [outlasts a restart](restarted-splitter-forgets-new-nodes.md).
 
 ## Test
 

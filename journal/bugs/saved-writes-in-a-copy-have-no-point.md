@@ -12,7 +12,14 @@ A volume's history has no base until its copy ends. A clone's log has every writ
 
 ## What was tried
 
-No fix has been tried.
+These were weighed, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Acknowledge no write until the copy ends | The application would stand still for hours, which `protect` exists to avoid |
+| Lay a clone's history over its source's point | A timeline keeps a range of zeros as no range. So what a client has zeroed cannot be told from what has yet to be copied, and the source's bytes would come back there. It needs a new timeline format, and every reader to know two groups |
+
+In a first copy or a recopy, the bytes that have not been sent are on the lost disk alone, so no whole moment can exist.
 
 ## Test
 

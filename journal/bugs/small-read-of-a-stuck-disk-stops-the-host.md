@@ -1,6 +1,6 @@
 # A stuck primary stops the host
 
-**Found by** a model tester of the clients. **State:** the read is fixed. The start (`one-hung-primary-keeps-the-host-from-starting`) is open.
+**Found by** a model tester of the clients. **State:** fixed, and so is [the start](one-hung-primary-keeps-the-host-from-starting.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A standby only warns of a device that counts nothing
 
-**Found by** a model, by reading its own [fix](standby-vouches-for-a-device-that-counts-nothing.md). **State:** open.
+**Found by** a model, by reading its own [fix](standby-vouches-for-a-device-that-counts-nothing.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,14 @@
 
 A release needs no store, so it cannot compare. The splitter's check then does.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+A release still only warns, but such a device does not count as verified. So the splitter now [compares each range before it is first read](wrong-disk-is-served.md), and stops serving a disk that differs.
+
+## Cost
+
+Until its check has ended, reads of that device wait for the store.
 
 ## Test
 
-None has been written.
+`tests/known_issues/fixed/standby-only-warns-of-an-uncounted-device.py`.

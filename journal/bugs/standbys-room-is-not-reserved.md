@@ -12,7 +12,7 @@ Those file systems write elsewhere, so room can only be checked.
 
 ## What was tried
 
-This is what that fix leaves. Nothing more has been tried.
+No code was tried. A file that holds the room must give it up before the step can use it, and another writer can take it in that instant. On btrfs, images without copy-on-write would be overwritten in place, but lose the checksums that find their rot. No byte is lost meanwhile: the redo is whole, and the step ends as soon as there is room.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Without multipart uploads, a store's wrong disk passes for the bucket
 
-**Found by** a model, which [called it a limit](../whose-bucket.md#a-store-without-multipart-uploads). A model tester disputed that. **State:** open.
+**Found by** a model, which [called it a limit](../whose-bucket.md#a-store-without-multipart-uploads). A model tester disputed that. **State:** fixed in part.
 
 ## How it showed
 
@@ -10,10 +10,20 @@ A store that has no multipart uploads runs without its disk, and is sent its ear
 
 A stamp proves the disk because a multipart upload cannot be replayed. A plain upload can. Keeping each stamp's date or version in etcd would tell the two apart.
 
-## What was tried
+## The fix
 
-No fix has been tried.
+| Option | |
+| --- | --- |
+| Keep each stamp's date in etcd | A bucket that is moved has new dates too, so every move would be refused |
+| A presigned upload with a short life | A second way to sign, for stores that are already odd |
+| **Sign the upload almost 15 minutes back, and wait until it has expired** | Built. A store refuses an older signature, so the request cannot be delivered again once etcd names the stamp |
 
-## Test
+It lives 3 s by the store's clock, or 15 s if that was too short. A store that refuses both gets a usual upload, with the warning.
 
-`tests/known_issues/loss/store-without-multipart-ships-to-the-wrong-disk.py` is expected to fail.
+## What is left
+
+A store without multipart uploads that also ignores a signature's age, or allows more than 15 minutes, or whose disk goes away in those seconds.
+
+## Tests and cost
+
+The case, and `S3QuirksTest.APlainUploadOfAStampHasExpiredWhenItReturnsUnlessTheStoreRefusesThat`. `tests/known_issues/loss/store-that-takes-old-requests-ships-to-the-wrong-disk.py` shows what is left. On such a store, making stamps takes 4 s more.

@@ -1,6 +1,6 @@
 # A hung or full disk kept its groups
 
-Found by a model tester in the first check of the promises.
+Found by a model tester in the first check of the promises. **State:** fixed in part.
 
 ## How it showed
 
@@ -31,7 +31,18 @@ restart a journal needs a new segment, and only asked for a whole one.
 
 ## Cost
 
-A group with three copies has two while no third node is fit. If every disk of a group has not a byte left at a restart, it still waits for room.
+A group with three copies has two while no third node is fit.
 
-That was looked at again, and left. A reserve that is given back to the file system goes to whoever filled the disk, unless it is written in place, and so it would have to be a segment that is always kept ready.
-That is a change to the layout of every journal, for a wait in which nothing is lost and which ends when room is made. It was not built.
+## Not a byte left at a restart
+
+A restart cut the last segment to its length, and another program took what that freed. After two restarts no file was large enough to be a segment, and none could grow, so no epoch opened though everything was shipped.
+
+| Option | Verdict |
+| --- | --- |
+| A reserved file, which only a start may take | It must be made again after each use, from room that the disk does not have |
+| Never cut below 128 KiB | The case passed. But each restart would then cost that much while nothing ships, which a crash loop adds up |
+| **Cut no further than that, unless two other files are as large** | Built. One file serves this start, and the other is free again for the next |
+
+`JournalTest.ItTakesRecordsAfterRestartsThoughAnotherProgramTakesAllThatItFrees` shows it, and so does `tests/known_issues/fixed/three-copies-wait-for-one-hung-disk.py`.
+
+If every file of such a journal holds unshipped writes at the restart, the group still waits for room: an epoch must open before any is shipped. `KnownIssue.AFullDiskOfUnshippedWritesTakesNoRecordAfterARestart` shows that.

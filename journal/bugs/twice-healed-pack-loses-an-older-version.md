@@ -1,6 +1,6 @@
 # A pack that is healed twice can lose an older version
 
-**Found by** a model, [by reading](../upkeep.md#failed-uploads-and-the-last-version). **State:** open.
+**Found by** a model, [by reading](../upkeep.md#failed-uploads-and-the-last-version).
 
 ## How it showed
 
@@ -10,10 +10,16 @@ By reading, a pack's last version rots, and is healed again while a store that l
 
 A late listing may show the earlier upload of the last version. So it does not prove that the later one is on the same disk as a lower version that is then deleted.
 
-## What was tried
+## The fix
 
-No fix has been tried.
+| Option | |
+| --- | --- |
+| Never delete below a last version that was stored twice | Readers and checks take the damaged version first. Each check would heal it again, for ever |
+| Look for an earlier upload first | That request may meet the wrong disk too |
+| **Give each upload of the last version a size of its own** | Built. A listing shows sizes |
 
-## Test
+etcd counts those uploads, and each is padded until its size, modulo 1,024, is its number. Healing and collection delete a lower version only when the listing shows that size.
 
-None: it is by reading, and has not been reproduced.
+## Tests and cost
+
+`RebuildVersions.AnEarlierUploadOfTheLastDoesNotPassForALaterOne` reproduced the deletion. Up to about 1 KB for a pack's last version. An upload by 0.4.0 has the same size by chance once in 1,024.

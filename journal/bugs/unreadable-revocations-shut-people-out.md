@@ -1,19 +1,21 @@
-# An unreadable list of revocations shuts people out
+# An unreadable list of revocations shut people out without a word
 
-**Found by** a model, by reading its own [fix](rot-in-an-old-revocation-list-shuts-everyone-out.md). **State:** open.
+Found by a model, by reading its own [fix](rot-in-an-old-revocation-list-shuts-everyone-out.md).
 
 ## How it showed
 
-If the newest list of revocations cannot be read after etcd is recovered, people are shut out, and `status` does not say why. After a second loss of etcd, the partial list is trusted.
+If the newest list of revocations could not be read after etcd was recovered, people were shut out, and `status` did not say why. After a second loss of etcd, the partial list that had been written meanwhile was trusted.
 
 ## Cause
 
-Access fails closed while that list is missing, and only etcd records that a later list is partial.
+Access fails closed while that list is missing, and only etcd recorded that a later list was partial.
 
-## What was tried
+## Fix
 
-This is what that fix leaves. Nothing more has been tried.
+It now takes two unreadable objects, since each list is stored twice. A list that is written without an earlier one names that in an entry of its own, so the doubt outlasts etcd. `status` says `revocations-unread`, with the object's key and the way on.
 
-## Test
+An upkeep node that starts under such a doubt waits until it ends.
 
-None has been written.
+## Tests
+
+`RevocationArchive.ADamagedListLeavesDoubtOnlyIfNoLaterOneHasItsEntries`, which now recovers etcd twice, and `Revocation.AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn`.

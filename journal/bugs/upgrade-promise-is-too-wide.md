@@ -12,7 +12,7 @@ A replacement hands sockets over, but not the state of their TLS sessions. All h
 
 ## What was tried
 
-Only the manual's first lines were made true.
+Only the manual's first lines were made true. OpenSSL cannot export a live session, so the old process would have to stay and relay those clients to the new one. That was not built.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `upkeep-node-unused` lingers
 
-**Found by** [a model's checker](../second-checker.md#the-causes). **State:** open.
+**Found by** [a model's checker](../second-checker.md#the-causes). **State:** fixed for a node that was away.
 
 ## How it showed
 
@@ -10,10 +10,12 @@ The upkeep node is away for one collection. It then runs, and `status` still say
 
 Only `UpkeepClient::is_usable()` clears the trouble, and only a collection or a pack's job calls that.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+The node whose collection reported a failed probe goes on probing, with the usual rests, and takes the warning back once it succeeds.
+
+The warning still waits for the next collection if that node restarts first, or if the upkeep node passed its probe and failed a job. A probe must not end that one, or a node that fails every job would never be reported for long.
 
 ## Test
 
-`tests/known_issues/truth/upkeep-node-unused-lingers.py` is expected to fail.
+`test_the_warning_goes_once_the_upkeep_node_answers`, and `tests/known_issues/fixed/upkeep-node-unused-lingers.py`.

@@ -1,6 +1,6 @@
 # A list of revocations that was withheld for a while was never read again
 
-Found by a model tester of the fixes. [The fix for a refused list](refused-revocation-list-stops-revoke-and-adopt.md) had brought it, and it was never released.
+Found by a model tester of the fixes. [The fix for a refused list](refused-revocation-list-stops-revoke-and-adopt.md) had brought it, and it was never released. **State:** fixed in part.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Each list that could not be read is tried again about once a minute, for as long
 
 `RevocationArchive.AListThatWasWithheldIsReadOnceItIsBack`. One read a minute from each node for each such list. While the store withholds a list and etcd has forgotten it, its revocations do not hold, as in any outage of the store at a recovery.
 
-`KnownIssue.WithheldRevocationListIsNeverReadAgain` shows what is left, and is expected to fail.
+[A second object, and a copy on each node,](one-lost-object-forgets-every-revocation.md#the-newest-list) have since closed that too: `RevocationArchive.OutlastsANewestListThatIsWithheld`.
 
 ## Failing closed
 

@@ -227,6 +227,8 @@ class Verdict:
         if restore.exit_code == NOT_RETAINED and "that time is unconfirmed" in restore.message:
             around = self.faults_between(point.earliest - UNCONFIRMED, point.latest + UNCONFIRMED)
             return "" if around else f"no fault explains it: {restore.message}"
+        if restore.exit_code == IN_GAP and not healthy and self.may_await_a_comparison(restore):
+            return ""
         # While a host is away, nobody knows yet whether it has a gap to report.
         disturbed = not self.faults or self.faults_between(
             self.clocks.here(restore.point).earliest, restore.answered
@@ -234,6 +236,14 @@ class Verdict:
         if restore.exit_code in (UNREACHABLE, IN_GAP) and not healthy and disturbed:
             return ""
         return f"exit {restore.exit_code}: {restore.message}"
+
+    def may_await_a_comparison(self, restore: Restore) -> bool:
+        """A host that stopped together with nodes compares its primaries, which outlasts the fault. The point
+        is asked for again once the faults are over, and then has no such excuse."""
+        recent = self.faults_between(restore.asked - LONGEST_COMPARISON * SECOND, restore.asked)
+        return "is still comparing" in restore.message and any(
+            (fault.kind in DOUBLE_FAULTS or fault.copies_lost) and "host" in fault.targets for fault in recent
+        )
 
     def wrong_images(self, restore: Restore, images: Path) -> str:
         if restore.held_back_to and not restore.from_store:

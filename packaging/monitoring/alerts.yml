@@ -165,11 +165,11 @@ groups:
         annotations:
           summary: "An etcd member does not answer. varve status names it."
       - alert: VarveNotProtected
-        expr: max by (group) (varve_group_state{state="first-copy"}) == 1
+        expr: max by (group) (varve_group_state{state=~"first-copy|in-doubt"}) == 1
         for: 3d
         labels: {severity: warning}
         annotations:
-          summary: "A first copy in {{ $labels.group }} has not ended in three days, so no new moment can be restored."
+          summary: "A first copy or a comparison in {{ $labels.group }} has not ended in three days, so no new moment can be restored."
       - alert: VarveClockWrong
         expr: max by (node) (abs(varve_node_clock_error_seconds)) > 1
         for: 5m

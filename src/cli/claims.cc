@@ -24,19 +24,6 @@ std::string with_zone(const std::string& text) {
   return time == nullptr ? text : format_time(*time);
 }
 
-// The splitter reports a note that cannot be read.
-splitter::Note read_note(const std::filesystem::path& state, const splitter::VolumeName& name) {
-  for (const char* copy : {"", ".spare"}) {
-    try {
-      const Descriptor file(state / fmt::format("{}@{}.note{}", name.group, name.volume, copy), O_RDONLY);
-      return splitter::open_note(file.read(0, file.size()));
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDamaged) break;
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Claims parse_claims(const std::vector<std::string>& arguments,
@@ -97,7 +84,7 @@ Claims claims_for_standby(Claims claims, Timestamp supersedes_until,
   Claims past;
   for (const auto& [volume, path] : paths) {
     const auto name = splitter::VolumeName::parse(volume);
-    const splitter::Note note = read_note(state, name);
+    const splitter::Note note = splitter::read_note(state, name);
     const std::optional<splitter::Claim> claim = splitter::claim_for(claims, name);
     const bool is_position = claim && claim->source == name && claim->point.starts_with("position:");
     if (claim ? note.find_claim(claim->sum).has_value() : note.clean.in_log > supersedes_until)

@@ -66,33 +66,47 @@ bool is_guarded_by(const FileSystem& whole, Range partition) {
          kDescriptors < partition.end();
 }
 
+// What a partition table leads to, if it counts in sectors of one size.
+struct TableReading {
+  std::vector<FileSystem> found;
+  std::optional<uint64_t> begin;  // Of its first partition.
+};
+
+Task<TableReading> read_table(fs::path image, std::string sector_size, std::optional<FileSystem> whole,
+                              fs::path scratch) {
+  constexpr uint64_t kUnit = 512;  // Of what partx prints, whatever the sector's size.
+  std::istringstream table(co_await ask_tool(
+      {"partx", "--raw", "--noheadings", "--sector-size", sector_size, "--output", "NR,START,SECTORS", image},
+      scratch));
+  TableReading reading;
+  for (uint64_t number = 0, start = 0, length = 0; table >> number >> start >> length;) {
+    const Range range{start * kUnit, length * kUnit};
+    reading.begin = std::min(reading.begin.value_or(range.offset), range.offset);
+    if (auto part = co_await probe({image, range, std::to_string(number)}, scratch)) {
+      reading.found.push_back(*part);
+    } else if (whole && is_guarded_by(*whole, range)) {
+      whole->partition = std::to_string(number);
+      reading.found.push_back(*whole);
+    }
+  }
+  co_return reading;
+}
+
 }  // namespace
 
 Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, fs::path scratch) {
-  std::optional<FileSystem> whole = co_await probe({image, {0, size}}, scratch);
-  std::vector<FileSystem> found;
-  bool has_partitions = false;
-  // A table counts in its disk's sectors, whose size history does not hold.
-  for (const char* sector_size : {"512", "4096"}) {
-    constexpr uint64_t kUnit = 512;  // Of what partx prints, whatever the sector's size.
-    std::istringstream table(co_await ask_tool({"partx", "--raw", "--noheadings", "--sector-size",
-                                                sector_size, "--output", "NR,START,SECTORS", image},
-                                               scratch));
-    for (uint64_t number = 0, start = 0, length = 0; table >> number >> start >> length;) {
-      has_partitions = true;
-      const Range range{start * kUnit, length * kUnit};
-      if (auto part = co_await probe({image, range, std::to_string(number)}, scratch)) {
-        found.push_back(*part);
-      } else if (whole && is_guarded_by(*whole, range)) {
-        whole->partition = std::to_string(number);
-        found.push_back(*whole);
-      }
-    }
-    if (!found.empty()) co_return found;
-  }
+  const std::optional<FileSystem> whole = co_await probe({image, {0, size}}, scratch);
+  // A table counts in its disk's sectors, whose size history does not hold. Either reading can hit a file
+  // system by chance, so the better one begins where partitioning tools do, or else finds more.
+  const TableReading small = co_await read_table(image, "512", whole, scratch);
+  const TableReading large = co_await read_table(image, "4096", whole, scratch);
+  const auto merit = [](const TableReading& one) {
+    return std::pair(!one.found.empty() && one.begin == kMiB, one.found.size());
+  };
+  const TableReading& best = merit(large) > merit(small) ? large : small;
   // Partitioning a disk can leave the signature of a file system that filled it.
-  if (whole && !has_partitions) found.push_back(*whole);
-  co_return found;
+  if (whole && !small.begin && !large.begin) co_return std::vector{*whole};
+  co_return best.found;
 }
 
 }  // namespace varve::cli

@@ -6,7 +6,7 @@
 #include <iostream>
 
 #include "base/runtime/offload.h"
-#include "stored/catalogue/authentic.h"
+#include "stored/catalogue/hidden_history.h"
 
 namespace varve::cli {
 namespace {
@@ -70,11 +70,10 @@ S3Store& Invocation::configured_store() { return open_following(config().store, 
 Bucket Invocation::open_kit(const std::filesystem::path& kit) {
   const StoreConfig store = load_recovery_kit(kit, options_.settings);
   S3Store& present = open_following(store, kit);
+  const Key key = store.encryption_key.value();
   if (options_.as_of)
-    return {
-        past_stores_.emplace_back(present, *options_.as_of, authenticator_for(store.encryption_key.value())),
-        store.encryption_key.value()};
-  return {present, store.encryption_key.value()};
+    return {*views_.emplace_back(std::make_unique<PastBucket>(present, key, *options_.as_of)), key};
+  return {*views_.emplace_back(std::make_unique<WatchedBucket>(present, present, key)), key};
 }
 
 Bucket Invocation::open_store(const StoreConfig& store) {

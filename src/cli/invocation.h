@@ -7,7 +7,6 @@
 
 #include "base/runtime/event_loop.h"
 #include "cli/output.h"
-#include "clients/s3/past_store.h"
 #include "config/config.h"
 #include "protocol/cluster_client.h"
 #include "stored/format/bucket.h"
@@ -80,7 +79,7 @@ class Invocation {
   std::optional<RpcClient> rpc_;
   std::optional<ClusterClient> cluster_;
   std::list<S3Store> stores_;
-  std::list<PastStore> past_stores_;
+  std::vector<std::unique_ptr<ObjectStore>> views_;  // Of those.
   Scope tasks_;
 };
 

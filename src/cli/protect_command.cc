@@ -21,13 +21,14 @@ std::string quoted_for_shell(const std::string& word) {
 }  // namespace
 
 void ProtectCommand::add_restored(const std::string& group, Position position, const VolumePaths& paths,
-                                  bool whole) {
+                                  bool whole, const std::set<std::string>& retired) {
+  whole = whole && retired.empty();
   const auto claim = [&](const std::string& name) {
     options_.insert(options_.end(), {"--from", fmt::format("{}@position:{}", name, position.value)});
   };
   if (whole && !paths.empty()) claim(group);
   for (const auto& [volume, path] : paths) {
-    if (!whole) claim(fmt::format("{}/{}", group, volume));
+    if (!whole && !retired.contains(volume)) claim(fmt::format("{}/{}", group, volume));
   }
   add_volumes(group, paths);
 }

@@ -8,7 +8,9 @@ namespace varve::cli {
 class ProtectCommand {
  public:
   // Unless the paths are the `whole` group, its other volumes may be protected beside them as they are.
-  void add_restored(const std::string& group, Position position, const VolumePaths& paths, bool whole);
+  // A host may not read the history of a volume that is `retired`, so that one is protected as a new one.
+  void add_restored(const std::string& group, Position position, const VolumePaths& paths, bool whole,
+                    const std::set<std::string>& retired = {});
 
   // `command` is a line for a shell. `arguments` are its words but for the state directory and the address.
   // Null if there is no volume.

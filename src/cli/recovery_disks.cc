@@ -1,6 +1,7 @@
 #include "cli/recovery_disks.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -9,16 +10,20 @@
 
 #include "base/io/descriptor.h"
 #include "base/io/in_use.h"
+#include "base/runtime/offload.h"
 
 namespace varve::cli {
+namespace {
 
 namespace fs = std::filesystem;
 
-bool begins_with_data(const fs::path& path) {
-  constexpr uint64_t kMostLookedAt = 256 * kMiB;
+constexpr uint64_t kMostLookedAt = 256 * kMiB;
+
+bool has_data_soon_after(const fs::path& path, uint64_t offset) {
   try {
     const Descriptor disk(path, O_RDONLY | O_NONBLOCK);
-    const auto start = static_cast<uint64_t>(std::max<off_t>(::lseek(disk.number(), 0, SEEK_DATA), 0));
+    const auto from = static_cast<off_t>(offset);
+    const auto start = static_cast<uint64_t>(std::max(::lseek(disk.number(), from, SEEK_DATA), from));
     const uint64_t end = std::min(disk.size(), start + kMostLookedAt);
     for (uint64_t at = start; at < end; at += kMiB) {
       if (!is_all_zero(disk.read(at, std::min(kMiB, end - at)))) return true;
@@ -27,6 +32,48 @@ bool begins_with_data(const fs::path& path) {
   } catch (const Error&) {
     return false;
   }
+}
+
+// Zero if it has none.
+Task<uint64_t> find_first_data(Moment& moment, VolumeId volume) {
+  for (SpotRange rest = range_of(volume, 0, moment.volumes().at(volume).size); !rest.empty();) {
+    const Scan scan = co_await moment.scan(rest);
+    for (const Extent& extent : scan.extents) {
+      if (!extent.is_zeros()) co_return extent.offset;
+    }
+    rest.from = scan.end;
+  }
+  co_return 0;
+}
+
+Task<std::map<std::string, uint64_t>> find_first_data(Archive& archive, std::string group) {
+  std::map<std::string, uint64_t> offsets;
+  try {
+    Source source(archive, group);
+    const std::optional<Timestamp> newest = newest_exact_point((co_await source.catalogue())->state);
+    if (!newest) co_return offsets;
+    const auto moment = co_await Moment::open(source, {*newest});
+    for (const auto& [id, volume] : moment->volumes())
+      offsets[volume.name] = co_await find_first_data(*moment, id);
+  } catch (const Error& error) {  // The plan may name another point.
+    spdlog::debug("{}: only the starts of its disks are looked at: {}", group, error.what());
+  }
+  co_return offsets;
+}
+
+}  // namespace
+
+Task<std::set<std::string>> find_empty_disks(Archive& archive, std::string group, VolumePaths disks) {
+  std::map<std::string, uint64_t> first_data = co_await find_first_data(archive, std::move(group));
+  co_return co_await offload(Pool::kBlocking, [&] {
+    std::set<std::string> empty;
+    for (const auto& [volume, disk] : disks) {
+      const uint64_t further = first_data[volume];
+      if (!has_data_soon_after(disk, 0) && (further == 0 || !has_data_soon_after(disk, further)))
+        empty.insert(volume);
+    }
+    return empty;
+  });
 }
 
 void require_fillable(const fs::path& path, uint64_t size) {

@@ -5,8 +5,9 @@
 
 namespace varve::cli {
 
+// The volumes whose disks have no data at their start, nor where the group's newest point has its first.
 // It only chooses the splitter's options. That judges the disk, and reports one that cannot be opened.
-bool begins_with_data(const std::filesystem::path& path);
+Task<std::set<std::string>> find_empty_disks(Archive& archive, std::string group, VolumePaths disks);
 
 // Throws unless a splitter could fill it with so many bytes.
 void require_fillable(const std::filesystem::path& path, uint64_t size);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/util/units.h"
+#include "cli/audited_read.h"
 #include "cli/protect_command.h"
 #include "history/image_target.h"
 #include "history/restore_many.h"
@@ -110,7 +111,8 @@ Json describe(const GroupRestore& group, const std::filesystem::path& folder, In
   VolumePaths paths;
   for (const auto& [id, volume] : note.volumes) paths[volume.name] = image_path(folder / group.group, volume);
   ProtectCommand own;
-  for (ProtectCommand* command : {&own, &all}) command->add_restored(group.group, note.position, paths, true);
+  for (ProtectCommand* command : {&own, &all})
+    command->add_restored(group.group, note.position, paths, true, group.retired);
   result.update({{"time", format_time(note.time)},
                  {"position", note.position.value},
                  {"bytes", note.bytes},
@@ -178,8 +180,12 @@ Task<> restore_groups(Invocation& invocation, const GroupChoice& choice, std::st
     if (choice.all) {
       std::set<std::string> others = co_await list_groups(archive, cluster);
       for (const GroupRestore& named : groups) others.erase(named.group);
-      for (const std::string& name : others)
+      std::vector<std::string> read;
+      for (const std::string& name : others) {
         groups.push_back({.group = name, .point = choice.point, .is_optional = true});
+        read.push_back(name + "@" + choice.point);
+      }
+      if (cluster != nullptr) co_await audit_groups_read(invocation, std::move(read));
     }
     Progress progress("Restoring");
     ManyOptions options{.folder = folder,

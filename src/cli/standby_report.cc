@@ -18,7 +18,7 @@ std::string age_of(Timestamp time) {
 }  // namespace
 
 void print_standby(Invocation& invocation, const StandbyGroups& groups,
-                   const std::filesystem::path& directory, bool is_final) {
+                   const std::filesystem::path& directory, bool is_final, RetiredVolumes retired) {
   Json list = Json::array();
   Table table{{"GROUP", "STATE", "MOMENT", "POSITION", "AGE", "VERIFIED"}};
   ProtectCommand all;
@@ -36,7 +36,7 @@ void print_standby(Invocation& invocation, const StandbyGroups& groups,
       ProtectCommand protect;
       if (is_final && !(status.trouble && status.state == standby::GroupStatus::State::kReleased)) {
         for (ProtectCommand* command : {&protect, &all})
-          command->add_restored(group, held->position, paths, true);
+          command->add_restored(group, held->position, paths, true, retired[group]);
       }
       entry.update({{"time", format_time(held->time)},
                     {"position", held->position.value},

@@ -28,10 +28,20 @@ bool has_whole_blocks(const Extent& extent) {
          (extent.length % kSumBlock == 0 || extent.skip + extent.length == extent.piece.length);
 }
 
+Bytes store_sums(std::span<const uint32_t> sums) {
+  std::vector<uint8_t> stored(sums.size_bytes());
+  for (size_t i = 0; i < sums.size(); ++i)
+    boost::endian::store_little_u32(&stored[i * sizeof(uint32_t)], sums[i]);
+  return Bytes(std::move(stored));
+}
+
 }  // namespace
 
-void DigestList::add(Digest::Kind kind, Range range, std::span<const uint32_t> sums) {
-  reply_.digests.push_back({kind, range, static_cast<uint32_t>(sums_.size())});
+void DigestList::add(Digest::Kind kind, Range range, std::span<const uint32_t> sums,
+                     std::span<const uint32_t> upper) {
+  reply_.digests.push_back({kind, range, static_cast<uint32_t>(sums_.size()), !upper.empty()});
+  if (!upper.empty()) upper_halves_.resize(sums_.size());
+  upper_halves_.insert(upper_halves_.end(), upper.begin(), upper.end());
   sums_.insert(sums_.end(), sums.begin(), sums.end());
 }
 
@@ -40,7 +50,7 @@ void DigestList::add_zeros(Range range) {
   if (last != nullptr && last->kind == Digest::Kind::kZeros && last->range.end() == range.offset) {
     last->range.length += range.length;
   } else {
-    add(Digest::Kind::kZeros, range, {});
+    add(Digest::Kind::kZeros, range);
   }
 }
 
@@ -51,10 +61,19 @@ bool DigestList::add_whole(const Extent& extent) {
 }
 
 bool DigestList::add_from(const BlockSums& stored, const Extent& extent) {
-  const std::span<const uint32_t> sums = stored.find({extent.piece.offset, extent.piece.length});
+  const Range piece{extent.piece.offset, extent.piece.length};
+  const std::span<const uint32_t> upper = stored.find_upper(piece);
+  if (wants_long_sums_ && upper.empty()) return false;
+  if (wants_long_sums_ && extent.length == piece.length) {
+    add(Digest::Kind::kWhole, range_of(extent), {&extent.piece.checksum, 1}, upper.first(1));
+    return true;
+  }
+  const std::span<const uint32_t> sums = stored.find(piece);
   if (sums.empty() || !has_whole_blocks(extent)) return false;
-  add(Digest::Kind::kBlocks, range_of(extent),
-      sums.subspan(extent.skip / kSumBlock, count_blocks(extent.length)));
+  const size_t first = extent.skip / kSumBlock;
+  const size_t count = count_blocks(extent.length);
+  add(Digest::Kind::kBlocks, range_of(extent), sums.subspan(first, count),
+      upper.empty() ? upper : upper.subspan(1 + first, count));
   return true;
 }
 
@@ -69,13 +88,17 @@ Task<Extents> DigestList::add_from_block_sums(Moment& moment, Extents extents) {
   co_await parallel_for(packs.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
     const PackId pack = packs[index].front().piece.pack;
     auto stored = std::make_shared<const BlockSums>();
+    bool is_unreadable = false;
     try {
-      if (pack != kJournalPack && std::ranges::any_of(packs[index], has_whole_blocks))
+      if (pack != kJournalPack && (wants_long_sums_ || std::ranges::any_of(packs[index], has_whole_blocks)))
         stored = co_await moment.source().archive().packs.block_sums(pack);
     } catch (const PackError& error) {
       spdlog::debug("left to the read that follows: {}", error.what());
+      is_unreadable = true;
     }
     for (const Extent& extent : packs[index]) {
+      // A disk may be the only copy of what history has lost, so it must not be refused for that.
+      if (is_unreadable && wants_long_sums_ && pack != kLostPack && add_whole(extent)) continue;
       if (!add_from(*stored, extent)) left[index].push_back(extent);
     }
   });
@@ -113,18 +136,25 @@ Task<> DigestList::add_from_data(Moment& moment, std::span<const Extent> extents
 
 Task<> DigestList::add_filled(std::vector<Filled> parts) {
   std::vector<uint32_t> sums;
+  std::vector<uint32_t> upper;
   std::vector<size_t> starts{0};
   co_await offload(Pool::kCompute, [&] {
     for (const Filled& part : parts) {
-      const size_t head = first_cell({part.spot.offset, part.content.size()}).length;
-      append_block_sums(part.content.view().first(head), sums);
-      append_block_sums(part.content.view().subspan(head), sums);
+      for (Range rest{part.spot.offset, part.content.size()}; !rest.empty();) {
+        const Range cell = first_cell(rest);
+        const uint64_t sum =
+            checksum(part.content.view().subspan(cell.offset - part.spot.offset, cell.length));
+        sums.push_back(static_cast<uint32_t>(sum));
+        upper.push_back(upper_half(sum));
+        rest = Range::between(cell.end(), rest.end());
+      }
       starts.push_back(sums.size());
     }
   });
   for (size_t i = 0; i < parts.size(); ++i) {
+    const size_t count = starts[i + 1] - starts[i];
     add(Digest::Kind::kBlocks, {parts[i].spot.offset, parts[i].content.size()},
-        std::span(sums).subspan(starts[i], starts[i + 1] - starts[i]));
+        std::span(sums).subspan(starts[i], count), std::span(upper).subspan(starts[i], count));
   }
 }
 
@@ -135,7 +165,7 @@ void DigestList::add_content(const Filled& part) {
   if (last != nullptr && last->end() == range.offset && last->length + range.length <= kLongestJoined) {
     last->length += range.length;
   } else {
-    add(Digest::Kind::kContent, range, {});
+    add(Digest::Kind::kContent, range);
   }
   content_size_ += content_.emplace_back(part.content).size();
 }
@@ -150,10 +180,8 @@ Digests DigestList::finish() {
     content = content.subspan(digest.range.length);
   }
   std::ranges::sort(reply_.digests, {}, &Digest::range);
-  std::vector<uint8_t> sums(sums_.size() * sizeof(uint32_t));
-  for (size_t i = 0; i < sums_.size(); ++i)
-    boost::endian::store_little_u32(&sums[i * sizeof(uint32_t)], sums_[i]);
-  reply_.sums = Bytes(std::move(sums));
+  reply_.sums = store_sums(sums_);
+  reply_.upper_halves = store_sums(upper_halves_);
   return std::move(reply_);
 }
 

@@ -8,10 +8,13 @@ namespace varve {
 
 class DigestList {
  public:
+  DigestList() = default;
+  explicit DigestList(const DigestVolumeRequest& request) : wants_long_sums_(request.wants_long_sums) {}
+
   size_t size() const { return reply_.digests.size(); }
 
   void add_zeros(Range range);
-  void add_damaged(Range range) { add(Digest::Kind::kDamaged, range, {}); }
+  void add_damaged(Range range) { add(Digest::Kind::kDamaged, range); }
 
   // False, having added nothing, unless the extent is the whole of its piece.
   bool add_whole(const Extent& extent);
@@ -30,10 +33,13 @@ class DigestList {
  private:
   bool add_from(const BlockSums& stored, const Extent& extent);
   Task<> add_filled(std::vector<Filled> parts);
-  void add(Digest::Kind kind, Range range, std::span<const uint32_t> sums);
+  void add(Digest::Kind kind, Range range, std::span<const uint32_t> sums = {},
+           std::span<const uint32_t> upper = {});
 
+  bool wants_long_sums_ = false;
   Digests reply_;
   std::vector<uint32_t> sums_;
+  std::vector<uint32_t> upper_halves_;
   Chain content_;
   size_t content_size_ = 0;
 };

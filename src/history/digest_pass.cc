@@ -71,7 +71,7 @@ Task<> DigestPass::run() {
 
 Task<> DigestPass::digest_sorted() {
   for (Extents extents; !(extents = co_await next_sorted(kBytesInStep)).empty();) {
-    DigestList list;
+    DigestList list(request_);
     if (request_.check == 0) extents = co_await list.add_from_block_sums(*moment_, std::move(extents));
     {
       uint64_t unpacked = 0;
@@ -189,8 +189,8 @@ Task<> DigestPass::sort_out(const Extents& scanned, Range range, DigestList& lis
     at = extent.end();
     const Range place{extent.offset, extent.length};
     const bool is_too_long = request_.is_in_cells && first_cell(place) != place;
-    if (goes_back() || request_.check != 0 || is_too_long || extent.piece.pack == kLostPack ||
-        !list.add_whole(extent))
+    if (goes_back() || request_.check != 0 || request_.wants_long_sums || is_too_long ||
+        extent.piece.pack == kLostPack || !list.add_whole(extent))
       later.push_back(extent);
     if (list.size() >= kDigestsInStep) co_await hand_over(std::exchange(list, {}));
   }

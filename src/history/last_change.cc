@@ -31,17 +31,31 @@ Task<Change> last_change_in(Source& source, const Catalogue& catalogue, Mark unt
   co_return last;
 }
 
-}  // namespace
-
-Task<Mark> last_change(Source& source, Mark until) {
+Task<Change> find_last(Source& source, Mark until) {
   Change last;
   const auto attempt = [&](std::shared_ptr<const Catalogue> catalogue) -> Task<> {
     last = co_await last_change_in(source, *catalogue, until);
   };
   co_await with_fresh_catalogue(source, co_await source.catalogue(), attempt);
+  co_return last;
+}
+
+}  // namespace
+
+Task<Mark> last_change(Source& source, Mark until) {
+  const Change last = co_await find_last(source, until);
   if (last.kind == Change::Kind::kLeap)
     throw Error(ErrorCode::kInGap, "the log skipped it when it was recovered from disks");
   co_return last.mark;
+}
+
+Task<Mark> last_write(Source& source, Timestamp until) {
+  using enum Change::Kind;
+  while (true) {
+    const Change last = co_await find_last(source, {until});
+    if (last.kind == kWrite || last.kind == kZero || last.kind == kResize) co_return last.mark;
+    until = last.mark.time - 1ns;
+  }
 }
 
 }  // namespace varve

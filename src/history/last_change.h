@@ -10,4 +10,7 @@ namespace varve {
 // Throws kNotRetained if that part of history is gone, and kInGap if the log has lost it.
 Task<Mark> last_change(Source& source, Mark until);
 
+// The same for the last one that changed a volume's content.
+Task<Mark> last_write(Source& source, Timestamp until);
+
 }  // namespace varve

@@ -9,7 +9,11 @@ constexpr Duration kSplitterPatience = 10s;
 }  // namespace
 
 bool is_settled_for_good(const GroupState& state, Timestamp moment) {
-  const auto has_spoken = [&](const auto& entry) { return entry.second.clean_at >= moment; };
+  // A move sets `clean_at` too, but is no word of a splitter.
+  const auto has_spoken = [&](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    return volume.attached && volume.former_host.empty() && volume.clean_at >= moment;
+  };
   return std::ranges::all_of(state.volumes, has_spoken) && state.settled_until() >= moment;
 }
 

@@ -8,6 +8,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "history/last_change.h"
+#include "history/older_bypass.h"
 #include "history/point_refusal.h"
 #include "stored/format/bypass_rule.h"
 #include "stored/format/clock_readings.h"
@@ -194,17 +195,22 @@ Task<> check_naming(Source& source, const Catalogue& catalogue, Point point, Tim
   state = co_await wait_until_judged(source, point, time, std::move(state));
   std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
   if (refusal && co_await is_clear_of_skew(source, point, time, state)) refusal.reset();
-  if (!refusal && !may_be_in_bypass(point, time, state)) co_return;
-  const GroupState view = source.view_of(state);
+  std::optional<Outage> older;
+  if (!std::holds_alternative<Resolved>(point))
+    older = co_await find_older_silence(source, catalogue, state, time);
+  if (!refusal && !older && !may_be_in_bypass(point, time, state)) co_return;
+  GroupState view = source.view_of(state);
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   const bool is_point = point_at_or_before(time, view, kept) == time;
   if (!is_point && find_outage(unplaced_times(state), time) == nullptr)
     co_return;  // That is the better reason.
   if (refusal && point_at_or_before(time, view, kept, Naming::kByTime) == time)
     throw Error(*refusal);  // Counted back.
+  if (older) insert_stretch(view.mistimed, *older);
+  const std::string cause = older ? std::string(kOlderBypass) : explain_doubt(state, time);
   const Error whole = refusal
                           ? Error(refusal->code(), "{} {}", refusal->what(), nearest_points(time, view, kept))
-                          : refusal_of_doubt(source.group(), time, explain_doubt(state, time), view, kept);
+                          : refusal_of_doubt(source.group(), time, cause, view, kept);
   co_await refuse(source, whole, time, view, kept);
 }
 
@@ -328,6 +334,7 @@ std::optional<std::string> doubt_about(const Source& source, const Point& point,
   if (find_outage(doubtful_stretches(state), time) != nullptr || may_be_in_bypass(point, time, state))
     return explain_doubt(state, time);
   if (source.lacks_note(time)) return std::string(kLacksNote);
+  if (find_older_suspect(state, time) != nullptr) return std::string(kOlderBypass);
   if (clock_refusal(source.group(), point, time, state) ||
       (needs_clock(point, time, state) && source.is_unjudged(time)))
     return "no clock has confirmed its time, so it may be an earlier or a later moment";
@@ -375,7 +382,10 @@ Task<Timestamp> resolve_point(Source& source, Point point) {
       const Timestamp time = co_await (source.has_cluster() && !is_stored
                                            ? resolve_in_cluster(source, point)
                                            : resolve_in_store(source, is_stored ? Latest{} : point));
-      for (const std::string& warning : caveats_of(source, point, time).warnings) spdlog::warn("{}", warning);
+      if (is_stored || std::holds_alternative<Latest>(point)) source.set_held_back({});
+      const Caveats caveats = caveats_of(source, point, time);
+      if (caveats.is_held_back) source.set_held_back({{time, caveats.warnings.front()}});
+      for (const std::string& warning : caveats.warnings) spdlog::warn("{}", warning);
       co_return time;
     } catch (const Error& error) {
       // The list of retained points may have been replaced and collected.
@@ -421,11 +431,14 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   const Timestamp present = source.has_cluster() && !is_stored                  ? source.present()
                             : state.is_protected() && !time_stands_still(state) ? state.time - kWaitForVouch
                                                                                 : state.time;
-  // A silent host has saved nothing since, so that alone holds nothing back.
-  if (is_latest &&
-      (state.outage_at(time + 1ns) != nullptr ||
-       (time < present && point_at_or_before(present, view_without_bypasses(state), {}) != present) ||
-       source.lacks_note(present))) {
+  // The doubt may have been settled since, but the moment still lacks what came after it.
+  if (const auto& held_back = source.held_back(); is_latest && held_back && held_back->time == time) {
+    caveats.is_held_back = true;
+    caveats.warnings.push_back(held_back->warning);
+  } else if (is_latest &&  // A silent host has saved nothing since, so that alone holds nothing back.
+             (state.outage_at(time + 1ns) != nullptr ||
+              (time < present && point_at_or_before(present, view_without_bypasses(state), {}) != present) ||
+              source.lacks_note(present))) {
     const GroupState view = source.view_of(state);
     const Timestamp next = point_at_or_before(time + 1ns, view, {}) == time ? time + 1ns : present;
     caveats.is_held_back = true;
@@ -442,10 +455,12 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
         fmt::format("{}@{} is unproven: {}", source.group(), format_time(time), *doubt));
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {
-    caveats.warnings.push_back(
-        fmt::format("{}@{} has every acknowledged write, but a primary is suspect: another program may have "
-                    "changed it behind its splitter's back at some time after {}",
-                    source.group(), format_time(time), format_time(stretch->from)));
+    caveats.warnings.push_back(fmt::format(
+        "{}@{} {} a primary is suspect: another program may have changed it behind its splitter's "
+        "back at some time after {}",
+        source.group(), format_time(time),
+        caveats.is_unproven ? "is from when" : "has every acknowledged write, but",
+        format_time(stretch->from)));
   } else if (source.may_lack_gaps()) {
     caveats.warnings.push_back(fmt::format(
         "{0}@{1} has every acknowledged write, but another program may have written a primary: {0} has "

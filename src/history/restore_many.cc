@@ -33,6 +33,25 @@ void warn_of_earlier_run(const Source& source, RestoreNote& note) {
   if (std::ranges::count(note.caveats.warnings, warning) == 0) note.caveats.warnings.push_back(warning);
 }
 
+// It takes no room until `await_turn` returns, and then looks again whether there is enough.
+class QueuedTarget : public FolderTarget {
+ public:
+  using FolderTarget::FolderTarget;
+
+  void expect(uint64_t bytes) override { FolderTarget::expect(bytes_ = bytes); }
+
+  Task<> expect_scattered(Extents runs) override {
+    co_await await_turn();
+    FolderTarget::expect(bytes_);
+    co_await FolderTarget::expect_scattered(std::move(runs));
+  }
+
+  std::function<Task<>()> await_turn;
+
+ private:
+  uint64_t bytes_ = 0;
+};
+
 class ManyRestore {
  public:
   ManyRestore(Archive& archive, ClusterClient* cluster, std::span<GroupRestore> groups, ManyOptions options)
@@ -110,9 +129,11 @@ class ManyRestore {
       const std::filesystem::path image = image_path(folder_of(place), note->volumes.at(id));
       if (finished == fingerprint(image) || finished == identity_of(image))
         continue;  // Older notes have no time.
-      spdlog::warn("{}", note->caveats.warnings.emplace_back(fmt::format(
-                             "{} has been written since an earlier run restored it, and is left as it is",
-                             image.string())));
+      throw Error(
+          ErrorCode::kExists,
+          "{} has been written since an earlier run restored it, and is left as it is. If it is in use, "
+          "leave its group out. Otherwise move the group's images away",
+          image.string());
     }
     groups_[place].was_whole = true;
     groups_[place].restored = std::move(note);
@@ -127,6 +148,7 @@ class ManyRestore {
       if (options_.accepts_unproven) source.accept_unproven();
       if (!co_await keep_if_whole(place, source))
         co_await use_pinned(source, [&](Source& pinned) { return restore_group(place, pinned); });
+      if (group.restored) group.retired = find_retired(group.restored->volumes, source);
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kUnavailable && cluster_ == nullptr) throw;
       if (group.is_optional && !jobs_[place].has_history &&
@@ -138,6 +160,7 @@ class ManyRestore {
       }
       count(place, 0, 0);
     }
+    sizing_.pass(place);
     queue_.gate.pass(place);
     naming_.pass(place);
     co_await ending_.wait(place);
@@ -210,9 +233,10 @@ class ManyRestore {
   Task<> copy(size_t place, Moment& moment, RestoreNote& note) {
     const GroupInfo group = (co_await moment.source().catalogue())->group;
     note.group = group.id;
-    std::optional<FolderTarget> target;
+    std::optional<QueuedTarget> target;
     co_await offload(Pool::kBlocking,
                      [&] { target.emplace(folder_of(place), group.id, note.time, note.volumes); });
+    target->await_turn = [&] { return leave_room_for_earlier(place, *target); };
     try {
       co_await notes_.save(group.name, note);
       RestoreOptions how{.resume_after = co_await target->open(),
@@ -242,6 +266,15 @@ class ManyRestore {
     }
   }
 
+  // If the room may not do for this group and those before it, they end first.
+  Task<> leave_room_for_earlier(size_t place, const RestoreTarget& target) {
+    co_await sizing_.wait(place);
+    uint64_t needed = 0;
+    for (const Job& job : std::span(jobs_).first(place + 1)) needed += job.total - job.done;
+    if (needed > target.free_room()) co_await ending_.wait(place);
+    sizing_.pass(place);
+  }
+
   void count(size_t place, uint64_t done, uint64_t total) {
     Job& job = jobs_[place];
     done_ += done - std::exchange(job.done, done);
@@ -263,11 +296,21 @@ class ManyRestore {
   uint64_t total_ = 0;
   Semaphore resolving_{kResolvedAtOnce};
   FetchQueue queue_{options_.memory};
+  InOrderGate sizing_;  // Passed once a group's total is what it needs, and it may take that.
   InOrderGate naming_;
   InOrderGate ending_;
 };
 
 }  // namespace
+
+std::set<std::string> find_retired(const Shapes& volumes, const Source& source) {
+  const GroupState& state = source.newest_state();
+  std::set<std::string> names;
+  for (const auto& [id, volume] : volumes) {
+    if (!state.volumes.contains(id) && state.retired.contains(volume.name)) names.insert(volume.name);
+  }
+  return names;
+}
 
 Task<> restore_many(Archive& archive, ClusterClient* cluster, std::span<GroupRestore> groups,
                     ManyOptions options) {

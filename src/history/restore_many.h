@@ -16,7 +16,11 @@ struct GroupRestore {
   std::optional<Error> failure;
   bool was_whole = false;  // An earlier run had finished it.
   Instant ended;
+  std::set<std::string> retired;  // Of the volumes that were restored.
 };
+
+// Those of a moment's volumes that have been retired since.
+std::set<std::string> find_retired(const Shapes& volumes, const Source& source);
 
 struct ManyOptions {
   std::filesystem::path folder;

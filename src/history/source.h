@@ -91,6 +91,14 @@ class Source {
   Timestamp present() const { return present_; }
   void set_present(Timestamp time) { present_ = time; }
 
+  // The moment to which `latest` was held back when it was last resolved, and the warning that says why.
+  struct HeldBack {
+    Timestamp time;
+    std::string warning;
+  };
+  const std::optional<HeldBack>& held_back() const { return held_back_; }
+  void set_held_back(std::optional<HeldBack> held_back) { held_back_ = std::move(held_back); }
+
   // The rest need a cluster, and reach the group's leader.
   ClusterClient& cluster() const { return *cluster_; }
   Task<LogStatus> status();
@@ -126,6 +134,7 @@ class Source {
   bool has_missed_note_ = false;
   Timestamp noted_until_;
   Timestamp present_;
+  std::optional<HeldBack> held_back_;
   Instant next_look_;
   Semaphore looking_{1};
   PinId pin_;

@@ -17,6 +17,7 @@ class ClusterClient {
 
   // The seeds, and those that it has heard of.
   const std::vector<Address>& nodes() const { return nodes_; }
+  void learn(const std::vector<Address>& nodes);
 
   // Asks several nodes, and returns once one says that it leads the group. Throws kNotFound for an unknown
   // group, and kUnavailable after `patience`. A splitter passes its `testimony`.
@@ -75,7 +76,6 @@ class ClusterClient {
   Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<> try_able_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<Address> find_live_node();
-  void learn(const std::vector<Address>& nodes);
   std::vector<Address> some_nodes(const std::string& group);
   void move_on();
 

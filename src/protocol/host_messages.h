@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "clients/etcd/kv.h"
 #include "clients/net/rpc.h"
 
 namespace varve {
@@ -16,11 +17,17 @@ struct HostAnnouncement {
   std::map<std::string, std::string> volumes;
 };
 
+struct AnnounceHostReply {
+  bool is_recorded = false;
+  Revision revision;  // Of the host's entry.
+};
+
 struct AnnounceHostRequest {
   static constexpr std::string_view kMethod = "hosts.announce";
-  using Reply = Done;
+  using Reply = AnnounceHostReply;
   HostAnnouncement announcement;
   std::string certificate;  // The id of the one that its next connections use.
+  Revision replaces;  // It is recorded only over this entry, so one that was held up undoes no later one.
 };
 
 }  // namespace varve

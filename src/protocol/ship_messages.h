@@ -51,6 +51,7 @@ struct ShipCounters {
   double drain_rate = 0;
   std::string trouble;          // Why the bucket cannot be used, if it cannot.
   bool uplink_is_full = false;  // Batches wait for uploads.
+  uint64_t mistakes = 0;        // See base/util/mistakes.h.
 };
 
 // To any node, about itself.
@@ -140,7 +141,8 @@ using RangesByVolume = std::map<std::string, std::vector<Range>>;
 
 struct Mended {
   Timestamp shipped;
-  RangesByVolume unknown;  // Copy these to history again, and ask again once that is shipped.
+  RangesByVolume unknown;                // Copy these to history again, and ask again once that is shipped.
+  std::optional<ObjectId> refused_list;  // Of points. It stays, since the store only refuses it or its copy.
 };
 
 // Frees the group's present from timeline objects that are lost, as stored/timeline/mend.h says.

@@ -37,10 +37,9 @@ struct StandByRequest {
 
 struct ProcessRelease {
   std::string name;
-  std::string release;  // Empty for an older one that did not say.
-  std::string to_do;    // Empty if nothing is.
-  bool has_stopped =
-      false;  // Before the switch: a host that is not waited for, since no splitter runs there.
+  std::string release;       // Empty for an older one that did not say.
+  std::string to_do;         // Empty if nothing is.
+  bool has_stopped = false;  // A host that is not waited for, since no splitter runs there.
 };
 
 struct UpgradeReport {

@@ -1,16 +1,22 @@
 #include "clients/etcd/etcd.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <fstream>
+#include <random>
+#include <sstream>
 
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "clients/etcd/seal.h"
 #include "clients/etcd/table.h"
 #include "clients/firewall.h"
 #include "clients/net/http.h"
 #include "clients/servers.h"
 #include "config/pki.h"
+#include "node/etcd/database.h"
 
 namespace varve {
 namespace {
@@ -65,6 +71,20 @@ class EtcdTest : public testing::Test {
         .value_or(Revision{});
   }
 
+  std::string database(size_t member) { return folder_ / fmt::format("m{}/member/snap/db", member); }
+
+  std::string read_database(size_t member) {
+    return (std::ostringstream() << std::ifstream(database(member), std::ios::binary).rdbuf()).str();
+  }
+
+  // Flips a bit in every copy of `words`, in place: a running member maps the file.
+  void rot(size_t member, const std::string& words) {
+    const std::string content = read_database(member);
+    std::fstream file(database(member), std::ios::in | std::ios::out | std::ios::binary);
+    for (size_t at = content.find(words); at != std::string::npos; at = content.find(words, at + 1))
+      file.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(words[0] ^ 1));
+  }
+
   EventLoop loop_;
   TemporaryFolder folder_;
   KeyPair authority_ = create_authority("etcd");
@@ -103,6 +123,163 @@ TEST_F(EtcdTest, CommitsOnlyWhatIsExpected) {
     co_await put("large", std::string(kMiB, 'x'));
     EXPECT_EQ((co_await etcd_->get("large")).value().value.size(), kMiB);
   });
+}
+
+TEST(EtcdSeal, NoFlippedBitPassesForSoundOrForAValueWithoutASeal) {
+  for (const std::string value : {"", "a value"}) {
+    const std::string sealed = seal_value("key", value);
+    EXPECT_EQ(unseal_value("key", text(sealed)), text(value));
+    EXPECT_EQ(unseal_value("key", text(value)), text(value));
+    EXPECT_EQ(check_seal("kex", sealed), SealState::kBroken);
+    for (size_t bit = 0; bit < 8 * sealed.size(); ++bit) {
+      std::string rotten = sealed;
+      rotten[bit / 8] = static_cast<char>(rotten[bit / 8] ^ (1 << (bit % 8)));
+      EXPECT_EQ(check_seal("key", rotten), SealState::kBroken) << bit;
+      rotten[3] = '?';
+      if (bit >= 16) EXPECT_EQ(check_seal("key", rotten), SealState::kBroken) << bit;
+    }
+  }
+}
+
+TEST_F(EtcdTest, AValueThatRotsUnderARunningMemberIsReadFromAnother) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    etcd_->seal_values_but({});
+    const Revision revision = co_await put("key", "precious");
+    // A member answers from memory until later changes have reached its file.
+    const auto spoil = [&](size_t member) -> Task<> {
+      while (co_await etcd_->digest(clients_[member].address(), revision)) {
+        co_await put("later", "");
+        co_await sleep_for(150ms);
+        rot(member, "precious");
+      }
+    };
+    for (size_t member = 0; member < 2; ++member) co_await spoil(member);
+    EXPECT_EQ((co_await Etcd(options()).get("key")).value().value, text("precious"));
+    EXPECT_EQ((co_await Etcd(options()).list("")).entries.at(0).value, text("precious"));
+    co_await spoil(2);
+    EXPECT_TRUE(co_await error_of(etcd_->get("key")));
+  });
+}
+
+TEST_F(EtcdTest, AValueThatHasLostItsSealOnOneMemberIsNotSealedAgain) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    etcd_->seal_values_but({});
+    const Revision revision = co_await put("key", "precious");
+    EtcdOptions only_first = options();
+    only_first.endpoints.resize(1);
+    Etcd damaged(only_first);
+    while ((co_await damaged.get("key")).value().value == text("precious")) {
+      co_await put("later", "");
+      co_await sleep_for(150ms);
+      rot(0, seal_value(options().prefix + "key", "precious"));
+      rot(0, "precious");
+    }
+    damaged.use_endpoints(options().endpoints);
+    damaged.seal_values_but({});
+    co_await error_of(damaged.seal_old_values());
+    etcd_->use_endpoints({clients_[1].address()});
+    const KvEntry entry = (co_await etcd_->get("key")).value();
+    EXPECT_EQ(entry.value, text("precious"));
+    EXPECT_EQ(entry.revision, revision);
+  });
+}
+
+TEST_F(EtcdTest, AMarkIsForgottenOnlyIfTwoMembersLackIt) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    const Revision revision = co_await put("precious-mark", "");
+    const auto sound = co_await etcd_->digest(clients_[0].address(), revision);
+    while (co_await etcd_->digest(clients_[0].address(), revision) == sound) {
+      co_await put("later", "");
+      co_await sleep_for(150ms);
+      rot(0, "precious-mark");
+    }
+    const auto agreed_on = [&](Revision least) -> Task<Etcd::Standing> {
+      while (true) {
+        try {
+          const Etcd::Standing standing = co_await etcd_->ask_members({"precious-mark", "", least});
+          if (standing != Etcd::Standing::kDisputed) co_return standing;
+        } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a busy member may miss its turn.
+        }
+      }
+    };
+    EXPECT_EQ(co_await agreed_on(revision), Etcd::Standing::kThere);
+    EXPECT_EQ(co_await agreed_on({revision.value + 1}), Etcd::Standing::kForgotten);
+  });
+}
+
+TEST_F(EtcdTest, OldValuesAreSealedOnce) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    const Revision spared = co_await put("spared", "value");
+    const Revision empty = co_await put("empty", "");
+    for (int i = 0; i < 30; ++i) co_await put(fmt::format("old/{}", i), "value");
+    const Revision before = (co_await etcd_->list("")).revision;
+    etcd_->seal_values_but({"spared"});
+    co_await etcd_->seal_old_values();
+    const KvListing sealed = co_await etcd_->list("old/");
+    EXPECT_EQ(sealed.entries.size(), 30U);
+    for (const KvEntry& entry : sealed.entries) {
+      EXPECT_EQ(entry.value, text("value"));
+      EXPECT_GT(entry.revision, before);
+    }
+    EXPECT_EQ((co_await etcd_->get("spared")).value().revision, spared);
+    EXPECT_EQ((co_await etcd_->get("empty")).value().revision, empty);
+    co_await etcd_->seal_old_values();
+    EXPECT_EQ((co_await etcd_->list("")).revision, sealed.revision);
+  });
+}
+
+TEST_F(EtcdTest, NothingIsCommittedWhereTheMarkIsOlder) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    etcd_->mark().key = "mark";
+    KvTransaction widest;
+    for (int i = 0; i < 126; ++i) widest.changes.push_back({std::to_string(i), text("value")});
+    const Revision last = (co_await etcd_->commit(widest)).value();
+    EXPECT_EQ(etcd_->mark().revision, last);
+    EXPECT_FALSE(co_await etcd_->commit({.expect = {{"0", {}}}, .changes = {{"0", std::nullopt}}}));
+    ++etcd_->mark().revision.value;
+    for (int i = 0; i < 3; ++i) co_await etcd_->put_without_mark("another's");
+    EXPECT_TRUE(co_await error_of(put("key", "value")));
+    EXPECT_FALSE(co_await etcd_->get("key"));
+  });
+}
+
+TEST_F(EtcdTest, AStoppedMembersDatabaseIsCheckedWhateverItHolds) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    etcd_->seal_values_but({});
+    for (size_t i = 0; i < 40; ++i) co_await put(fmt::format("key-{}", i), std::string(i * 150, 'x'));
+    co_await put("last", "precious");
+    while (read_database(0).find("precious") == std::string::npos) co_await sleep_for(50ms);
+    co_await put("later", "so that the commit before has ended");
+    while (read_database(0).find("has ended") == std::string::npos) co_await sleep_for(50ms);
+  });
+  members_[0].reset();
+  const std::string sound = read_database(0);
+  EXPECT_FALSE(is_database_damaged(folder_ / "m0"));
+  for (const char* words : {"precious", "varve/key-7"}) {
+    rot(0, words);
+    EXPECT_TRUE(is_database_damaged(folder_ / "m0")) << words;
+    std::ofstream(database(0), std::ios::binary) << sound;
+  }
+
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  size_t found = 0;
+  const auto level = spdlog::get_level();
+  spdlog::set_level(spdlog::level::err);
+  for (int round = 0; round < 1000; ++round) {
+    std::string fuzzed = sound;
+    for (int flips = 0; flips < 8; ++flips)  // Where the pages have their heads and entries.
+      fuzzed.at((random() % (sound.size() / 4096) * 4096) + (random() % 96)) = static_cast<char>(random());
+    std::ofstream(database(0), std::ios::binary) << fuzzed;
+    found += is_database_damaged(folder_ / "m0") ? 1 : 0;
+  }
+  spdlog::set_level(level);
+  EXPECT_GT(found, 100U);
 }
 
 TEST_F(EtcdTest, CallsThatShareARequestHaveTheirOwnOutcomes) {

@@ -207,6 +207,24 @@ TEST_F(S3QuirksTest, PutsOnceByAPlainUploadOnlyWhereMultipartOnesAreUnknown) {
   });
 }
 
+TEST_F(S3QuirksTest, APlainUploadOfAStampHasExpiredWhenItReturnsUnlessTheStoreRefusesThat) {
+  run([&](S3Store& store) -> Task<> {
+    const auto age_of_last = [&] {
+      std::tm parts{};
+      strptime(requests().back().get_header_value("x-amz-date").c_str(), "%Y%m%dT%H%M%SZ", &parts);
+      return runtime().wall_time() - std::chrono::system_clock::from_time_t(timegm(&parts));
+    };
+    const Answer unknown = error(501, "NotImplemented");
+    script({unknown, answer(200, "")});
+    co_await store.put_once("k", Bytes(std::string("stamp")));
+    EXPECT_GT(age_of_last(), 15min);
+    script({unknown, error(403, "RequestTimeTooSkewed"), error(403, "AccessDenied"), answer(200, "")});
+    co_await store.put_once("k", Bytes(std::string("stamp")));
+    EXPECT_EQ(requests().back().body, "stamp");
+    EXPECT_LT(age_of_last(), 10min);
+  });
+}
+
 TEST_F(S3QuirksTest, StopsAskingBeforeSendingWhereThatIsRefused) {
   run([&](S3Store& store) -> Task<> {
     script({answer(417, ""), answer(200, "")});

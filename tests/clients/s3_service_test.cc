@@ -7,6 +7,7 @@
 
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "clients/net/address_book.h"
 #include "clients/s3/s3_store.h"
 #include "clients/servers.h"
 #include "config/pki.h"
@@ -22,6 +23,14 @@ Bytes noise(size_t size) {
   std::string content(size, 0);
   for (char& byte : content) byte = static_cast<char>(random());
   return Bytes(std::move(content));
+}
+
+TEST(AddressBook, ANameUnderLocalhostIsThisMachine) {
+  EventLoop().run([]() -> Task<> {
+    const IpAddresses found = co_await look_up("varve.localhost");
+    EXPECT_FALSE(found.empty());
+    for (const auto& number : found) EXPECT_TRUE(number.is_loopback());
+  });
 }
 
 class S3ServiceTest : public testing::TestWithParam<std::string> {

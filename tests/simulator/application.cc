@@ -118,9 +118,18 @@ void Application::note_refusal(std::string_view why) const {
           clock_text(world_.true_time()), group.name, plan.name, why);
 }
 
+Windows Application::absences_so_far() const {
+  Windows all = absences;
+  if (down_since_) all.push_back({*down_since_, world_.true_time()});
+  return all;
+}
+
 void Application::after_start() {
   const Timestamp time = world_.true_time();
   if (may_lapse_at_start()) estate_.excuses.lapses[group.name].push_back({down_since_.value(), time});
+  absences.push_back({down_since_.value_or(time), time});
+  if (boot_ && boot_ != primary.boot()) reboots.push_back(absences.back());
+  boot_ = primary.boot();
   down_since_.reset();
   first_served_ = std::min(first_served_, time);
   if (meddling) meddling->served_again = std::min(meddling->served_again, time);

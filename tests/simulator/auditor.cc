@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/orders.h"
 #include "protocol/ship_messages.h"
@@ -41,6 +42,65 @@ bool is_rechecking(const GroupState& state) {
 bool has_open_dispute(const GroupState& state) {
   const std::vector<Outage> unplaced = unplaced_times(state);
   return !unplaced.empty() && !unplaced.back().to;
+}
+
+// A splitter is last heard a little before it ends, and first heard about when it serves again.
+Window unheard_in(Window absence, Duration latency) {
+  const Duration to_hear = 1s + 20 * latency;
+  return {absence.from - to_hear, absence.to + to_hear};
+}
+
+// In a `gap` group, nobody can vouch for the moments of a splitter's absence. Returns where those around
+// `time` begin, or else `time`.
+Timestamp before_absences(const auto& volumes, Timestamp time, Duration latency) {
+  Windows unheard;
+  for (const Application* volume : volumes) {
+    for (const Window& absence : volume->absences_so_far() | std::views::drop(1))
+      unheard.push_back(unheard_in(absence, latency));
+  }
+  std::ranges::sort(unheard, std::greater{}, &Window::to);
+  for (const Window& window : unheard) {
+    if (time <= window.to) time = std::min(time, window.from);
+  }
+  return time;
+}
+
+// The moment before an absence may lie in the gap of a write that had waited too long. That begins where its
+// splitter was last heard. Returns where, or else `time`.
+Timestamp before_stalls(const Excuses& excuses, const std::string& group, Timestamp time, Duration latency) {
+  if (!excuses.lapses.contains(group)) return time;
+  Timestamp heard = time;
+  for (const Window& lapse : excuses.lapses.at(group)) {
+    if (lapse.from <= time && time <= lapse.to && lapse.to != Timestamp::max())
+      heard = std::min(heard, unheard_in(lapse, latency).from);
+  }
+  return heard;
+}
+
+// A host that has lost power may be a snapshot from before a bypass, so its silence stays unproven.
+bool is_silence_before_a_reboot(const auto& volumes, Window doubt) {
+  const auto ends_it = [&](const Application* volume) {
+    return !intersect(volume->reboots, {{doubt.to, doubt.to}}).empty();
+  };
+  const auto was_heard = [&](const Application* one) { return one->truth.has_saved_write_within(doubt); };
+  return std::ranges::any_of(volumes, ends_it) && std::ranges::none_of(volumes, was_heard);
+}
+
+// A host that comes back may be a snapshot from before a bypass. If another host joined its group while it
+// was away, the moments in between would then be torn.
+bool was_away_for_a_newcomer(const auto& volumes, Window doubt, Duration latency) {
+  for (const Application* away : volumes) {
+    for (const Window& absence : away->absences | std::views::drop(1)) {
+      const Window unheard = unheard_in(absence, latency);
+      const auto joins = [&](const Application* other) {
+        return other->plan.host != away->plan.host && !other->absences.empty() &&
+               unheard.from <= other->absences.front().to && other->absences.front().to <= unheard.to;
+      };
+      if (unheard.from <= doubt.from && doubt.to <= unheard.to && std::ranges::any_of(volumes, joins))
+        return true;
+    }
+  }
+  return false;
 }
 
 Windows when_it_was_so(const Application& volume, const Images& images) {
@@ -146,8 +206,13 @@ Task<bool> Auditor::wait_until_shipped(Duration patience) {
       excuses.gap_groups.contains(group_.name) && excuses.stopped_groups.contains(group_.name);
   // Or the last before a doubt that no running splitter can settle.
   const bool may_be_a_doubt = !excuses.stopped_nodes.empty() || !given_up_.empty();
-  shipped_ =
-      std::max(shipped_, may_be_a_stop || may_be_a_doubt ? std::min(asked, at(*until).window.from) : asked);
+  Timestamp least = excuses.gap_groups.contains(group_.name)
+                        ? before_absences(volumes_, asked, estate_.plan.latency)
+                        : asked;
+  if (least < asked) least = before_stalls(excuses, group_.name, least, estate_.plan.latency);
+  if (may_be_a_stop || may_be_a_doubt) least = Timestamp::min();
+  spdlog::info("{} is shipped until {}, as asked at {}", group_.name, clock_text(*until), clock_text(asked));
+  shipped_ = std::max(shipped_, std::clamp(at(*until).window.from, least, asked));
   co_return true;
 }
 
@@ -291,12 +356,15 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   const bool is_mistimed =
       std::holds_alternative<Timestamp>(target.point) &&
       (is_inside(unplaced_times(final_), label) || is_inside(unconfirmed_times(final_), label));
+  // Of two reasons to refuse a time, either may be given. check_outages() asks for a fault behind each.
+  const bool is_also_unproven = is_mistimed && is_inside(final_.unproven, label);
   const bool is_newest = std::holds_alternative<Latest>(target.point) ||
                          (label == final_.time && std::ranges::none_of(restored_, [&](const Restored& one) {
                             return one.label > label;
                           }));
   const bool is_excused =
-      (code == ErrorCode::kInGap && in_gap) || (code == ErrorCode::kNotRetained && is_mistimed) ||
+      (code == ErrorCode::kInGap && (in_gap || is_also_unproven)) ||
+      (code == ErrorCode::kNotRetained && is_mistimed) ||
       (code == ErrorCode::kNotRetained && (too_early || (!is_newest && may_have_expired(target)))) ||
       (code == ErrorCode::kNotFound && may_have_expired(target)) ||
       (code == ErrorCode::kDamaged && is_damaged);
@@ -320,7 +388,8 @@ void Auditor::check_outages() const {
     });
     require(holds_no_write || excuses.gap_groups.contains(group_.name) || !given_up_.empty() ||
                 is_meddled_with() || !excuses.stopped_nodes.empty() || excuses.lapses.contains(group_.name) ||
-                excuses.was_bypassed(group_.name),
+                excuses.was_bypassed(group_.name) || is_silence_before_a_reboot(volumes_, when) ||
+                was_away_for_a_newcomer(volumes_, when, estate_.plan.latency),
             "{} refuses the unproven moments {}, which no fault accounts for", group_.name, describe({when}));
   }
   estate_.tally.gaps += final_.gaps.size();
@@ -446,6 +515,9 @@ void Auditor::require_no_later_point(const Restored& restored, const std::string
     if (other.is_unproven || other.ended > restored.began || other.label <= restored.label ||
         (restored.from_store && !other.from_store))
       continue;
+    // A standby's moment that lacks a volume is no point of the whole group.
+    const auto uncopied = uncopied_.find(&other - restored_.data());
+    if (uncopied != uncopied_.end() && !uncopied->second.empty()) continue;
     const Target later = at(other.label);
     // A catalogue that came too late for an adopter can be read until that has published its own.
     if (estate_.excuses.is_adopted && later.window.to >= shipped_) continue;

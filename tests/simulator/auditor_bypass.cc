@@ -12,7 +12,12 @@ bool Auditor::may_fall_to_a_bypass(Timestamp label) const {
 
 // The label says when the host was last heard. Only a bypass can have acknowledged a write since.
 void Auditor::date_by_last_word(Target& target, const RestoredPoint& point) const {
-  if (!std::holds_alternative<Latest>(target.point) || !point.has_silent_host) return;
+  // A silence that ends with a reboot stays unproven, and so dates `latest` as it did while it lasted.
+  const auto has_rebooted_since = [&](const Application* volume) {
+    return !intersect(volume->reboots, {{target.window.from}}).empty();
+  };
+  const bool was_silent = point.caveats.is_held_back && std::ranges::any_of(volumes_, has_rebooted_since);
+  if (!std::holds_alternative<Latest>(target.point) || !(point.has_silent_host || was_silent)) return;
   target.saved_by = target.window.from;
   for (const Excuses::Bypass& bypass : estate_.excuses.bypasses) {
     if (bypass.group != group_.name || bypass.ended <= point.label) continue;

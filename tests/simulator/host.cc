@@ -87,7 +87,10 @@ Task<> HostMachine::live() {
   };
   co_await parallel_for(applications.size(), applications.size(),
                         [&](size_t index) { return wait_until_served(volume(index)); });
-  for (Application& application : applications) application.after_start();
+  for (Application& application : applications) {
+    application.after_start();
+    if (stays_at_rest) application.stop();
+  }
   supersedes_ = false;
   enter(Phase::kServing);
   co_await parallel_for(applications.size(), applications.size(),

@@ -24,6 +24,7 @@ class HostMachine : public Machine {
   bool is_serving() const { return phase_ == Phase::kServing; }
 
   std::deque<Application> applications;
+  bool stays_at_rest = false;  // Its applications write no more, even after a restart.
 
  private:
   enum class Phase : uint8_t { kStarting, kServing, kResting, kStopped };

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "base/util/error.h"
+#include "simulator/known_seeds.h"
 #include "simulator/run.h"
 #include "simulator/scenario.h"
 
@@ -47,10 +48,16 @@ class Child {
 
   pid_t pid() const { return pid_; }
 
-  // Adds a success to `total`, or prints a failure.
+  // Adds a success to `total`, or prints a failure. Returns whether the run may still pass.
   bool report(int status, Tally& total) const {
     std::string output(8192, '\0');
     output.resize(std::max<ssize_t>(pread(output_, output.data(), output.size(), 0), 0));
+    for (const KnownSeed& known : kKnownSeeds) {
+      if (known.seed != seed_ || status == 0 || WIFSIGNALED(status)) continue;
+      if (output.find(known.complaint) == std::string::npos) continue;
+      fmt::print("seed {} fails as expected, of the open bug {}: {}", seed_, known.bug, output);
+      return true;
+    }
     if (status != 0) {
       fmt::print("seed {} FAILED: {}{}", seed_, output,
                  WIFSIGNALED(status) ? fmt::format("(signal {})\n", WTERMSIG(status))

@@ -82,6 +82,7 @@ void Mover::choose_disk() {
   if (world_.chance(0.5)) state_.wipe();
   saved_ = origin_.image;
   unseen_flaw_.reset();
+  may_read_flaw_ = false;
   if (is_wrong_) {
     unseen_flaw_ = options_.checked_first + world_.below(saved_.size() - options_.checked_first);
     ++saved_[*unseen_flaw_];
@@ -107,7 +108,17 @@ Task<> Mover::live(Work work) {
       if (error.code() == ErrorCode::kUnavailable) continue;  // A new host does not wait for the cluster.
       throw;
     }
-    co_await work(*splitter.exports().begin()->second);
+    try {
+      co_await work(*splitter.exports().begin()->second);
+    } catch (const Error& error) {
+      const bool may_be_withheld = is_wrong_ || (loses_its_map_ && !options_.fills);
+      if (!may_be_withheld ||
+          std::string_view(error.what()).find("failed the check") == std::string_view::npos)
+        throw;
+      options_.supersedes_until = Timestamp::max();  // Its operator takes the disk as it is.
+      may_read_flaw_ = true;
+      continue;
+    }
     if (world_.chance(0.5)) co_await splitter.stop();
     co_return;
   }
@@ -172,8 +183,10 @@ Task<> Mover::use(nbd::Export& volume) {
       const bool zeros = world_.chance(0.2);
       const Bytes content(zeros ? Image(range.length) : noise(world_, range.length));
       put(sent_, range.offset, content);
+      if (has_flaw(range) && sent_[*unseen_flaw_] == saved_[*unseen_flaw_]) may_read_flaw_ = true;
       co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
       put(saved_, range.offset, content);
+      if (has_flaw(range)) unseen_flaw_.reset();
       ++estate_.tally.writes;
     }
   });
@@ -181,7 +194,11 @@ Task<> Mover::use(nbd::Export& volume) {
 
 Task<> Mover::read(nbd::Export& volume, Range range) {
   const Bytes content = co_await volume.read(range.offset, range.length);
-  if (unseen_flaw_ >= range.offset && unseen_flaw_ < range.end()) unseen_flaw_.reset();
+  if (has_flaw(range)) {
+    const uint64_t at = *std::exchange(unseen_flaw_, std::nullopt);
+    require(may_read_flaw_ || content.data()[at - range.offset] != saved_[at],
+            "{} serves a byte that its point lacks, at offset {}", group_.name, at);
+  }
   for (uint64_t at = range.offset; const uint8_t byte : content.view()) {
     require(byte == saved_[at] || byte == sent_[at], "{} has a wrong byte at offset {}", group_.name, at);
     saved_[at] = sent_[at] = byte;
@@ -197,16 +214,15 @@ Task<std::optional<Mover::Keepsake>> Mover::keep() {
   co_return Keepsake{request.name, saved_, unseen_flaw_};
 }
 
-// Until its check has ended, a wrong disk's moment is what its application had seen, or is asked for as
-// unproven. Then it must be what the disk held, or be refused. A check that has lost its map never ends.
+// A wrong disk's moment is what its application had seen, or is refused. Until its check has ended, it may be
+// unproven instead. A check that has lost its map never ends.
 Task<> Mover::judge(Keepsake keepsake, bool is_final) {
   while (true) {
     try {
       const RestoredPoint point = co_await restore_point(estate_, group_.name, keepsake.bookmark, false);
       ++estate_.tally.restores;
       Image as_seen = keepsake.image;
-      if (keepsake.unseen_flaw && (!is_final || loses_its_map_))
-        as_seen[*keepsake.unseen_flaw] = origin_.image[*keepsake.unseen_flaw];
+      if (keepsake.unseen_flaw) as_seen[*keepsake.unseen_flaw] = origin_.image[*keepsake.unseen_flaw];
       const Image& image = point.images.at("v");
       co_return require(image == keepsake.image || image == as_seen ||
                             (is_wrong_ && (!is_final || loses_its_map_) && point.caveats.is_unproven),

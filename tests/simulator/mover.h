@@ -33,6 +33,7 @@ class Mover {
   Task<> settle_down(nbd::Export& volume);
   Task<> use(nbd::Export& volume);
   Task<> read(nbd::Export& volume, Range range);
+  bool has_flaw(Range range) const { return unseen_flaw_ >= range.offset && unseen_flaw_ < range.end(); }
   Task<std::optional<Keepsake>> keep();
   Task<> judge(Keepsake keepsake, bool is_final);
   Task<> unpin(std::string group, std::string bookmark);
@@ -46,7 +47,8 @@ class Mover {
   std::optional<SimPrimary> disk_;
   splitter::SplitterOptions options_;
   bool is_wrong_ = false;                // The disk does not hold its origin.
-  std::optional<uint64_t> unseen_flaw_;  // Where it is wrong, until the application has read that.
+  std::optional<uint64_t> unseen_flaw_;  // Where it is wrong, until the application has read or written that.
+  bool may_read_flaw_ = false;  // Its operator has consented, or nothing tells that byte from a write.
   bool loses_its_map_ = false;
   Image saved_;  // Each byte of the volume is as in one of these two.
   Image sent_;

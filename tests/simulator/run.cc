@@ -12,6 +12,7 @@
 #include "simulator/nemesis.h"
 #include "simulator/snapshot.h"
 #include "simulator/standby.h"
+#include "stored/pack/pack_file.h"
 
 namespace varve::sim {
 namespace {
@@ -128,7 +129,7 @@ class Run {
     for (Machine& node : estate_.nodes) node.power_cut();
     co_await adopter.collect_and_check();
     following_.cancel();
-    if (has_standby_) co_await standby_.catch_up(auditors_);
+    if (has_standby_) co_await standby_.catch_up(auditors_, true);
     for (Auditor& auditor : auditors_) co_await auditor.audit_adopted();
     judge();
   }
@@ -209,6 +210,7 @@ class Run {
       host.start();
       co_await with_timeout(kLongestWait, "with no fault left, serving and saving writes",
                             host.come_to_rest());
+      host.stays_at_rest = true;
     }
   }
 
@@ -252,7 +254,12 @@ void watch_the_store(Estate& estate) {
     }
     if (!content || !(key.starts_with("timelines/") || key.starts_with("packs/"))) return;
     const uint64_t digest = checksum(*content);
-    require(seen.try_emplace(key, digest).first->second == digest || excuses.may_be_rebuilt.contains(key),
+    // Healing may store a pack's last version any number of times: see node/collect/versions.h.
+    const std::string first = key.substr(0, key.find('.'));
+    const bool is_healed =
+        key == fmt::format("{}.{}", first, kMaxPackVersion) && excuses.may_be_rebuilt.contains(first);
+    require(seen.try_emplace(key, digest).first->second == digest || excuses.may_be_rebuilt.contains(key) ||
+                is_healed,
             "{} was written twice, differently", key);
   });
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "world/failure.h"
+
 namespace varve::sim {
 namespace {
 
@@ -41,7 +43,8 @@ void StandbyMachine::power_cut() {
   for (auto& [group, folder] : folders_) folder.disk.power_cut();
 }
 
-Task<> StandbyMachine::with_service(Duration delay, std::function<Task<>(standby::Service&)> use) {
+Task<> StandbyMachine::with_service(Duration delay, std::function<Task<>(standby::Service&)> use,
+                                    std::string taken_back) {
   World& world = estate_.world;
   const auto store = estate_.store.attach(name());
   const auto cache = co_await disk.open("cache");
@@ -52,6 +55,11 @@ Task<> StandbyMachine::with_service(Duration delay, std::function<Task<>(standby
                            .memory = kMemory,
                            .disk_cache = world.chance(0.2) ? 0 : spread(world, 4 * kKiB, 4 * kMiB)};
   for (const auto& [group, folder] : folders_) options.found.push_back(group);
+  if (!taken_back.empty()) {
+    options.all = false;
+    options.groups = {taken_back};
+    options.takes_back = true;
+  }
   standby::Service service(
       {*store, estate_.key}, [this](const std::string& group) { return folder_of(group).attach(); }, *cache,
       options);
@@ -125,16 +133,24 @@ Task<> StandbyMachine::run(std::deque<Auditor>& auditors) {
   }
 }
 
-Task<> StandbyMachine::catch_up(std::deque<Auditor>& auditors) {
+Task<> StandbyMachine::catch_up(std::deque<Auditor>& auditors, bool was_adopted) {
   kill();
   std::map<std::string, standby::GroupStatus> results;
-  co_await with_service(0s, [&](standby::Service& service) -> Task<> {
+  const auto run_once = [&](standby::Service& service) -> Task<> {
     co_await service.catch_up();
-    results = service.groups();
-  });
+    for (const auto& [group, status] : service.groups()) results[group] = status;
+  };
+  co_await with_service(0s, run_once);
   for (size_t index = 0; index < auditors.size(); ++index) {
     const std::string& group = estate_.plan.groups[index].name;
-    const auto held = co_await audit(group, auditors[index]);
+    auto held = co_await audit(group, auditors[index]);
+    // Across an adoption it cannot tell a moment that a gap has since taken in from one that the bucket has
+    // lost. So it keeps those bytes, until it is told to drop them.
+    if (was_adopted && held && results[group].trouble &&
+        co_await failure_of(restore_point(estate_, group, held->time, true)) == ErrorCode::kInGap) {
+      co_await with_service(0s, run_once, group);
+      held = co_await audit(group, auditors[index]);
+    }
     const auto latest = co_await estate_.attempt(restore_point(estate_, group, Latest{}, true));
     const std::optional<Error>& trouble = results[group].trouble;
     bool has_reached = !latest || (held && held->time == latest->label);

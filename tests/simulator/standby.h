@@ -18,11 +18,12 @@ class StandbyMachine : public Machine {
   Task<> run(std::deque<Auditor>& auditors);
 
   // Once nothing is shipped any more, it must reach each group's `latest`.
-  Task<> catch_up(std::deque<Auditor>& auditors);
+  Task<> catch_up(std::deque<Auditor>& auditors, bool was_adopted = false);
 
  private:
   Task<> live() override;
-  Task<> with_service(Duration delay, std::function<Task<>(standby::Service&)> use);
+  Task<> with_service(Duration delay, std::function<Task<>(standby::Service&)> use,
+                      std::string taken_back = {});
   Task<> install();
   Task<> interrupt();
   Task<std::optional<standby::Held>> audit(const std::string& group, Auditor& auditor);

@@ -93,6 +93,12 @@ bool VolumeTruth::has_foreign_bytes() const {
   return false;
 }
 
+bool VolumeTruth::has_saved_write_within(Window when) const {
+  return std::ranges::any_of(versions_, [&](const Version& one) {
+    return one.is_write && when.from < one.sent && one.saved < when.to;
+  });
+}
+
 bool VolumeTruth::was_changed_within(Window when) const {
   return std::ranges::any_of(versions_,
                              [&](const Version& one) { return when.from < one.sent && one.sent < when.to; });

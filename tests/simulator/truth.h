@@ -44,6 +44,7 @@ class VolumeTruth {
   bool has_foreign_bytes() const;
 
   bool was_changed_within(Window when) const;
+  bool has_saved_write_within(Window when) const;
 
   // When the first change was sent that came after `time` by more than its own time in flight. Only a write
   // that was acknowledged has one.

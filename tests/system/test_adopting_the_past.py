@@ -34,6 +34,30 @@ def lose_site(lab, host):
     lab.kill(*lab.names("node"), *lab.names("etcd"))
 
 
+def test_a_bucket_that_was_put_back_is_adopted_only_if_that_is_accepted(locking_minio, make_lab, bucket_of):
+    old = make_lab(store=locking_minio["store"], env=locking_minio["env"] | {"VARVE_STORE_LOCK": "1h"})
+    bucket = bucket_of(old)
+    old.create_group("g")
+    host = old.protect("g/v")
+    old.wait("g", "shipped")
+    old.kill(*old.names("node"))
+    earlier = {each.key: each.get()["Body"].read() for each in bucket.objects.filter(Prefix="catalogues/")}
+    old.start_together(*old.names("node"))
+    old.load(host, bytes="1MB").wait()
+    old.wait("g", "shipped")
+    host.kill()
+    old.kill(*old.names("node"), *old.names("etcd"))
+    for each in bucket.objects.filter(Prefix="catalogues/"):
+        each.delete()
+    for key, content in earlier.items():
+        bucket.put_object(Key=key, Body=content)
+
+    new = make_lab(kit=old.kit)
+    assert "newest catalogue" in new.varve("adopt", "--yes", expect=6).stderr
+    new.varve("adopt", "--yes", "--accept-loss", "g")
+    new.varve("check", "--from-store", new.kit)
+
+
 def test_a_bucket_that_keeps_no_versions_stays_as_it_is(plain_minio, make_lab, bucket_of):
     old = make_lab(**plain_minio)
     bucket = bucket_of(old)

@@ -1,4 +1,4 @@
-"""Each benchmark still works. A run this small means nothing, so a missed target is no failure here."""
+"""Each benchmark still works. A run this small means nothing, so a missed speed is no failure here."""
 
 import os
 import random
@@ -127,3 +127,4 @@ def test_a_short_run_reaches_its_end(command, folder, captures):
     assert "Traceback" not in result.stderr, result.stderr
     assert result.returncode == 0 or (result.returncode == 1 and "MISSED" in result.stdout), result.stderr
     assert re.search(r"\d", result.stdout)
+    assert not re.search(r"^wrong restores .*MISSED", result.stdout, re.MULTILINE), result.stdout

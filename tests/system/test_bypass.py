@@ -128,10 +128,11 @@ def cut_off(folder):
         assert outcomes(lab, host) == {"g": "bypassed"}
         wait_until(write, "the write")
         host.client("g/b").pwrite(b"alone", 0)
-        lab.bookmark("g", "inside")
+        assert "is silent" in lab.varve("bookmark", "create", "g", "inside").stderr
         assert "--unproven" in lab.try_restore("g@inside", lab.fresh_path("refused"), expect=4).stderr
         assert [image.read_bytes() for image in sorted(lab.restore("g@latest").glob("*.img"))] == before
-        lab.wait("g", "shipped")
+        shipped = json.loads(lab.varve("wait", "g", "--shipped", "--json").stdout)["time"]
+        assert (lab.restore(f"g@{shipped}", True) / "a.img").read_bytes() == before[0]
 
         run("nft", "delete table ip t")
         wait_until(lambda: lab.group("g")["gaps"], "the gap")

@@ -1,5 +1,6 @@
 """What the commands do after the nodes' clocks have stepped."""
 
+import json
 import re
 import struct
 import time
@@ -7,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab.harness import web
 from lab.harness.points import format_time
-from lab.harness.programs import BIN, MiB, wait_until
+from lab.harness.programs import BIN, VARVE, MiB, run, wait_until
 
 
 def start_with_own_clock(lab, node, lead=0):
@@ -63,7 +64,11 @@ def test_clocks_that_are_a_second_fast_between_two_restarts_give_no_wrong_time(l
     lab.wait("g", "protected")
     client.pwrite(b"before", 0)
     right = f"g@{format_time(time.time_ns())}"
-    client.pwrite(b"later", 4096)
+    # A later dispute takes in the term of a leader that has yet to note the host's clock. That needs frames
+    # that are a second apart, and then a round of readings.
+    for _ in range(10):
+        client.pwrite(b"later", 4096)
+        time.sleep(0.5)
     lab.restart_nodes_with_one_clock(lead=1)
     client.pwrite(b"during", 0)
     wrong = f"g@{format_time(time.time_ns())}"
@@ -103,6 +108,59 @@ def test_a_drill_is_dated_by_the_clusters_time(lab):
         dated = lab.json("status", expect=None)["drills"]["g"]["time"]
         assert before < dated < format_time(time.time_ns() + 10**9)
         step_clock(0)
+
+
+def test_one_clock_past_the_certificates_ends_fails_nothing(lab):
+    fast, other, _ = lab.names("node")
+    lab.kill(fast)
+    step_clock = start_with_own_clock(lab, fast)
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    wait_until(lambda: lab.varve("group", "move", "g", fast, other, expect=None).returncode == 0, "the move")
+    lab.wait("g", "protected")
+    step_clock(3 * 365 * 86400)
+    wait_until(lambda: f"clock of {fast} is wrong" in lab.varve("status", expect=None).stdout, "the alert")
+    lab.restore("g@latest")
+
+
+def test_nodes_meet_again_once_their_clocks_are_corrected(lab):
+    first, *others = nodes = lab.names("node")
+    lab.kill(*nodes)
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        clocks = list(pool.map(lambda node: start_with_own_clock(lab, node), nodes))
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "protected")
+    for step_clock in clocks:
+        step_clock(-30 * 86400)  # Before their certificates began.
+    wait_until(lambda: "clocks have stepped" in (lab.root / f"logs/{first}.log").read_text(), "the step")
+    lab.kill(*others)
+    clocks[0](0)
+    lab.start(others[0])
+    lab.wait("g", "protected", timeout=60)
+
+
+def test_a_wrong_clock_dates_no_report_and_no_audit_entry(lab):
+    node, other, _ = lab.names("node")
+    lab.kill(node)
+    step_clock = start_with_own_clock(lab, node)
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    wait_until(lambda: lab.varve("group", "move", "g", node, other, expect=None).returncode == 0, "the move")
+    lab.wait("g", "protected")
+    lab.wait("g", "shipped")
+    before = format_time(time.time_ns() - 10**9)
+    step_clock(-7200)
+    lab.varve("bookmark", "create", "g", "b")
+    lab.varve("bookmark", "delete", "g", "b")
+    assert [entry["time"] > before for entry in lab.json("audit") if "bookmark" in entry["action"]] == [True]
+
+    lab.kill(node)
+    (setting := lab.fresh_path("step")).write_bytes(struct.pack("q", 7200))
+    fast = {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(setting)}
+    report = run(VARVE, "status", "--json", expect=None, env=lab.env_with(lab.admin_config) | fast)
+    since = [concern["since"] for concern in json.loads(report.stdout)["attention"]]
+    assert since and max(since) < format_time(time.time_ns() + 10**9)
 
 
 def test_a_restore_of_many_groups_does_not_count_back_across_a_step(lab, folder):

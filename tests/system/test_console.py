@@ -48,6 +48,19 @@ def test_a_frozen_or_dead_node_shows_and_logging_out_lasts(lab, console):
     console.wait(lambda: console.browser.get_cookies() == [])
 
 
+def test_a_long_paste_a_logout_elsewhere_and_a_dead_nodes_count_are_told_truly(lab, console):
+    console.wait(lambda: console.find("#token").is_displayed())
+    console.browser.execute_script("arguments[0].value = arguments[1]", console.find("#token"), "a" * 9000)
+    console.find("#token").send_keys("\n")
+    console.see("not a token", "#problem")
+    console.enter("token", token(lab)["token"])
+    console.see("Reduction of ")
+    lab.kill("node1")
+    console.see("Reduction\nunknown")
+    console.browser.execute_script("fetch('/api/v1/session', {method: 'DELETE'})")
+    console.see("You were logged out", "#problem")
+
+
 def download(console, folder):
     downloads = {"behavior": "allow", "downloadPath": str(folder / "downloads")}
     console.browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)

@@ -19,7 +19,7 @@ from lab.harness.programs import KiB, MiB, run, wait_until
 
 SIZE, PIECE = 16 * MiB, 64 * KiB
 OLD, NEW = b"OLD!" * (PIECE // 4), b"NEW!" * (SIZE // 4)
-WRITE, DISCONNECT = 1, 2
+READ, WRITE, DISCONNECT = 0, 1, 2
 SO_MAX_PACING_RATE = 47
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
@@ -178,7 +178,9 @@ def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab, o
 
 
 @pytest.mark.parametrize(
-    "last_words", [request(DISCONNECT), request(WRITE, 0, OLD * 64)], ids=["none", "large"]
+    "last_words",
+    [request(DISCONNECT), request(WRITE, 0, OLD * 64), request(READ) + request(WRITE, 0, OLD * 64)],
+    ids=["none", "large", "read"],
 )
 def test_clients_that_give_up_behind_a_dead_one_do_not_pile_up(lab, last_words):
     hosts = {group: protect(lab, group, over_tcp=group == "tcp") for group in ("unix", "tcp")}
@@ -227,6 +229,30 @@ def test_clients_that_have_only_stopped_sending_wait_for_each_other(lab, over_tc
         lab.resume(*lab.names("node"))
     for offset, client in clients.items():
         assert client.makefile("rb").read() == struct.pack(">IIQ", 0x67446698, 0, offset)
+
+
+@pytest.mark.parametrize("is_structured", [False, True], ids=["simple", "structured"])
+def test_readers_that_have_only_stopped_sending_wait_in_a_crowd(lab, is_structured):
+    host = protect(lab, "g", over_tcp=True)
+    readers = []
+    lab.pause(*lab.names("node"))
+    try:
+        (writer := open_export(host.connect(), "g/v")).sendall(request(WRITE, 0, OLD))
+        for _ in range(40):
+            reader = nbd.NBD()
+            reader.set_request_structured_replies(is_structured)
+            reader.connect_uri(host.uri("g/v"))
+            readers.append((reader, buffer := nbd.Buffer(PIECE), reader.aio_pread(buffer, PIECE)))
+            with socket.socket(fileno=os.dup(reader.aio_get_fd())) as raw:
+                raw.shutdown(socket.SHUT_WR)
+            time.sleep(0.1)
+    finally:
+        lab.resume(*lab.names("node"))
+    assert len(writer.recv(16, socket.MSG_WAITALL)) == 16
+    for reader, buffer, cookie in readers:
+        while not reader.aio_command_completed(cookie):
+            reader.poll(-1)
+        assert buffer.is_zero()
 
 
 def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(shared_lab):

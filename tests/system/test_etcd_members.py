@@ -161,6 +161,40 @@ def test_a_member_with_a_damaged_database_joins_as_a_new_one(lab):
     assert groups_in_etcd(lab) == ["g"]
 
 
+def rot(lab, member, words):
+    database = lab.data_dir(member) / "member/snap/db"
+    wait_until(lambda: words in database.read_bytes(), "the member to store it")
+    lab.kill(member)
+    database.write_bytes(database.read_bytes().replace(words, bytes([words[0] ^ 1]) + words[1:]))
+
+
+def test_a_member_with_a_rotten_key_joins_as_a_new_one(lab):
+    lab.create_group("precious")
+    before = identity(lab, "etcd1")
+    put_key(lab, b"afterwards")
+    wait_until(lambda: b"afterwards" in (lab.data_dir("etcd1") / "member/snap/db").read_bytes(), "a commit")
+    rot(lab, "etcd1", b"groups/precious")
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") != before
+    lab.kill("etcd2")
+    assert groups_in_etcd(lab) == ["precious"]
+
+
+def test_a_member_that_differs_where_there_is_no_seal_stops_and_is_mended(lab):
+    lab.kill(*lab.names("node"))  # They would seal it.
+    before = identity(lab, "etcd1")
+    for key in (b"varve/unsealed", b"afterwards"):
+        put_key(lab, key)
+        wait_until(lambda: key in (lab.data_dir("etcd1") / "member/snap/db").read_bytes(), "a commit")
+    rot(lab, "etcd1", b"unsealed")
+    lab.lab("start", "etcd1", expect=None)
+    wait_until(lambda: lab.process("etcd1")["pid"] is None, "the member to stop")
+    assert "differs from the others" in log_of(lab, "etcd1")
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") != before
+    assert has_key(lab, b"varve/unsealed")
+
+
 def test_a_disk_from_before_etcd_was_begun_anew_never_takes_part(lab):
     lab.create_group("forgotten")
     old, before = copy_disk(lab, "etcd1"), identity(lab, "etcd1")
@@ -284,6 +318,57 @@ def test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operato
     (lab.data_dir("etcd2") / "start-without-missing").touch()  # Too early to count.
     start_at_the_operators_word(lab, "etcd1", "etcd2")
     assert groups_in_etcd(lab) == ["last", "next"]
+
+
+def test_no_node_uses_an_etcd_that_a_wrong_word_took_back_even_if_others_have_written_since(lab):
+    lab.kill("etcd3")
+    old = copy_disk(lab, "etcd2")
+    lab.kill("node2", "node3")
+    lab.create_group("forgotten")
+    lab.kill("etcd1", "etcd2", "node1")
+    swap_disk(lab, "etcd2", old)
+    for node in ("node2", "node3"):
+        (lab.data_dir(node) / "journal/etcd.mark").unlink()
+        (lab.data_dir(node) / "journal/etcd.witnessed").unlink(missing_ok=True)
+    start_at_the_operators_word(lab, "etcd2", "etcd3")
+    lab.start_together("node2", "node3")
+    for number in range(20):
+        wait_until(lambda: lab.varve("group", "create", f"g{number}", expect=None).returncode == 0, "a group")
+    command = (VARVE, "node", "--config", lab.process("node1")["config"])
+    with Background(*command, log=lab.fresh_path("node1"), env=lab.env):
+        wait_until(
+            lambda: all("has forgotten" in log_of(lab, node) for node in ("node2", "node3")), "refusals"
+        )
+    assert lab.varve("group", "create", "late", expect=None).returncode != 0
+
+    lab.kill("etcd2", "etcd3", *lab.names("node"))
+    for member in MEMBERS:
+        swap_disk(lab, member)
+    lab.lab("up")
+    assert groups_in_etcd(lab) == []
+
+
+def test_a_node_misses_the_change_of_one_that_is_gone_and_status_says_so(lab):
+    lab.kill("etcd3", "node2", "node3")
+    old = copy_disk(lab, "etcd2")
+    lab.create_group("forgotten")
+    witnessed = lab.data_dir("node2") / "journal/etcd.witnessed"
+    witnessed.unlink(missing_ok=True)
+    lab.start("node2")
+    wait_until(lambda: witnessed.exists() and b"marks/" in witnessed.read_bytes(), "node2 to see the change")
+    lab.kill("etcd1", "etcd2", "node1", "node2")
+    swap_disk(lab, "etcd2", old)
+    (lab.data_dir("node2") / "journal/etcd.mark").unlink(missing_ok=True)  # As if it had changed nothing.
+    start_at_the_operators_word(lab, "etcd2", "etcd3")
+    lab.start_together("node3")
+    wait_until(lambda: lab.varve("group", "list", expect=None).returncode == 0, "node3 to use that etcd")
+    command = (VARVE, "node", "--config", lab.process("node2")["config"])
+    with Background(*command, log=lab.fresh_path("node2"), env=lab.env):
+        wait_until(lambda: "has forgotten" in log_of(lab, "node3"), "a refusal")
+        for asked in ("status", "doctor"):
+            said = lab.varve(asked, expect=None).stdout
+            assert "so no node uses it" in said
+            assert "etcd does not answer" not in said
 
 
 def test_after_a_power_cut_the_freshest_disk_lets_the_others_go_first_if_it_is_damaged(lab):

@@ -323,3 +323,18 @@ def test_a_claim_that_has_been_used_admits_no_other_disk(lab):
     old.rename(disk)
     assert "has used that `--from`" in run(*host.command, expect=2, timeout=120, **host.options).stderr
     assert_latest_is(lab, present)
+
+
+@pytest.mark.parametrize("how", [["g@good"], ["g", "--at", "good"]], ids=["one", "many"])
+def test_the_printed_command_serves_a_volume_that_was_retired_since(lab, how):
+    lab.create_group("g")
+    host = lab.protect("g/v", "g/old", size=MiB)
+    host.client("g/old").pwrite(b"kept", 0)
+    lab.bookmark("g", "good")
+    host.stop()
+    lab.varve("volume", "retire", "g/old", "--yes")
+    arguments = lab.json("restore", *how, "--to", lab.fresh_path("restored"))["protect"]["arguments"]
+    host = start(lab, *arguments)
+    wait_until(lambda: "g/old is protected" in host.log.read_text(), "the retired volume")
+    lab.wait("g", "protected")
+    assert (lab.restore("g@latest") / "old.img").read_bytes().startswith(b"kept")

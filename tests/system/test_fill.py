@@ -5,7 +5,7 @@ import random
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 
 import nbd
 import pytest
@@ -334,14 +334,24 @@ def test_a_large_disk_is_checked_while_it_is_served(lab, is_wrong):
     lab.primary("g/v").write_bytes(content)
     uploaded = lab.status()["store"]["uploaded_bytes"]
     host = lab.protect("g/v", holds="g@b", wait=False)
-    write(host.client("g/v"), content, len(content) - 5, b"first")
+    with suppress(nbd.Error) if is_wrong else nullcontext():  # The check may have failed already.
+        write(host.client("g/v"), content, len(content) - 5, b"first")
     lab.varve("wait", "g", "--checked", "--timeout=180s", expect=4 if is_wrong else 0)
     for state in ("protected", "shipped"):
         lab.wait("g", state)
-    assert ("all since its start is a gap" in host.log.read_text()) == is_wrong
+    assert ("does not hold g@" in host.log.read_text()) == is_wrong
+    if is_wrong:
+        with pytest.raises(nbd.Error):
+            host.client("g/v")
+        wait_until(lambda: "--supersede " in trouble(lab), "status to name the way on")
+        host.command += ["--supersede", trouble(lab).split("--supersede ")[1].split("`")[0]]
+        host.stop()
+        host.start()
+    assert host.client("g/v").pread(MiB, len(content) - MiB) == content[-MiB:]
     assert ("varve rollback" in lab.varve("group", "show", "g").stdout) == is_wrong
     group = lab.group("g")
-    assert len(group["gaps"]) == 1 and not group["unproven"] and not group["suspect"]
+    assert len(group["gaps"]) in ((1, 2) if is_wrong else (1,))
+    assert not group["unproven"] and not group["suspect"]
     assert image(lab, "g@latest") == content
     assert lab.status()["store"]["uploaded_bytes"] - uploaded < MiB
     if is_wrong:

@@ -148,6 +148,41 @@ def test_a_thaw_that_is_killed_leaves_the_server_that_it_waits_for(shared_lab, f
                     psutil.Process(number).kill()
 
 
+def test_no_freeze_runs_until_a_late_thaws_step_has_ended(shared_lab, folder):
+    """It outlasts its splitter too. Its daemon, which stays, is in nobody's way."""
+    lab, state, go, trace = shared_lab, folder / "state", folder / "go", folder / "trace"
+    daemon = f"setsid --fork sh -c 'while [ -d {folder} -a ! -e {folder}/end ]; do sleep 0.1; done'"
+    step = f"setsid -w sh -c 'until [ -e {go} -o ! -d {folder} ]; do sleep 0.1; done'"
+    thaw = f"if mkdir {folder}/once; then {daemon}; {step}; fi"
+    lab.create_group("slow")
+    config = config_with_hooks(lab, "slow", f"echo frozen >> {trace}", thaw, "8s")
+    freeze = ("bookmark", "create", "slow", "b", "--freeze")
+    with lab.protect("slow/v", config=config, state=state) as host, ExitStack() as stack:
+        for signal in (go, folder / "end"):
+            stack.callback(signal.touch)
+        lab.varve(*freeze, expect=1)
+        wait_until(lambda: not (state / "slow.frozen").exists(), "the second thaw")
+        host.stop()
+        host.start()
+        assert "an earlier thaw" in lab.varve(*freeze, expect=1).stderr
+        assert trace.read_text() == "frozen\n"
+        go.touch()
+        wait_until(lambda: lab.varve(*freeze, expect=None).returncode == 0, "a frozen bookmark")
+
+
+def test_hooks_count_as_the_config_has_them_at_the_freeze(shared_lab, folder):
+    lab, trace = shared_lab, folder / "trace"
+    lab.create_group("edited")
+    with lab.protect("edited/v", config=config_with_hooks(lab, "other", "true", "true")):
+        (config := lab.root / "hooks-other.toml").write_text(
+            config_with_hooks(lab, "edited", f"echo freeze >> {trace}", f"echo thaw >> {trace}").read_text()
+        )
+        lab.varve("bookmark", "create", "edited", "a", "--freeze")
+        assert trace.read_text().split() == ["freeze", "thaw"]
+        config.write_text(config.read_text().replace("thaw =", "thwa ="))
+        assert "thwa" in lab.varve("bookmark", "create", "edited", "b", "--freeze", expect=1).stderr
+
+
 def test_a_hook_gets_neither_the_service_managers_socket_nor_the_stores_keys(shared_lab, folder, monkeypatch):
     lab, config, seen = shared_lab, shared_lab.root / "hooks-told.toml", folder / "seen"
     config.write_text(

@@ -122,7 +122,8 @@ def test_a_fill_whose_write_hangs_refuses_a_replacement_and_goes_on_later(make_l
             threads = Path(f"/proc/{host.pid}/task")
             wait_until(lambda: any(") D " in each.read_text() for each in threads.glob("*/stat")), "a write")
             refusal = run(*host.command, "--replace", expect=1, **host.options).stderr
-            assert "filled/v hangs" in refusal or "too long to sync" in refusal
+            assert "filled/v hangs" in refusal
+            assert "did not stop" not in host.log.read_text(), "the other volume was paused"
             assert_serves(client)
         lab.wait("filled", "filled")
         assert host.client("filled/v").pread(len(content), 0) == content

@@ -77,7 +77,7 @@ def test_partitions_come_before_a_file_system_that_once_filled_the_disk(shared_l
         (folder / name / f"{name}.txt").touch()
         run("mkfs.ext4", "-qF", "-d", folder / name, "-E", f"offset={offset},nodiscard", disk, "30M")
     run("truncate", "--size", 32 * MiB, disk)
-    write_partition_table(disk, 2048, 30 * 2048)
+    write_partition_table(disk, (2048, 30 * 2048))
     keep_as_moment(lab, "parted", v=disk)
     with lab.start_varve("mount", "parted@latest", folder / "past") as mount:
         wait_until(lambda: "stop this command" in mount.log.read_text() or not mount.running(), "the mount")
@@ -89,16 +89,42 @@ def test_partitions_come_before_a_file_system_that_once_filled_the_disk(shared_l
             assert mount.stop() == 0, mount.log.read_text()
 
 
-def write_partition_table(disk, first_sector, sectors):
+def write_partition_table(disk, *partitions):
+    """Each is its first sector and how many it has."""
+    entries = b"".join(struct.pack("<4xB3xII", 0x83, *partition) for partition in partitions)
     with disk.open("r+b") as image:
         image.seek(446)
-        image.write(struct.pack("<4xB3xII48x2s", 0x83, first_sector, sectors, b"\x55\xaa"))
+        image.write(entries.ljust(64, b"\0") + b"\x55\xaa")
+
+
+@pytest.mark.parametrize("sector, formatted", [(4096, "12"), (4096, "1"), (512, "2")])
+def test_each_partition_has_its_own_number_whatever_the_sectors_size(shared_lab, folder, sector, formatted):
+    """One begins eight times as far in as the other, so the wrong size leads to a file system too."""
+    lab, disk, group = shared_lab, folder / "disk", f"sectors{sector}-{formatted}"
+    places = {"1": (MiB, 7 * MiB), "2": (8 * MiB, 64 * MiB)}
+    run("truncate", "--size", 600 * MiB, disk)  # Either reading fits.
+    for number in formatted:
+        (files := folder / number).mkdir()
+        (files / f"{number}.txt").touch()
+        offset, length = places[number]
+        run("mkfs.ext4", "-qF", "-d", files, "-E", f"offset={offset},nodiscard", disk, f"{length // MiB}M")
+    write_partition_table(disk, *((offset // sector, length // sector) for offset, length in places.values()))
+    lab.create_group(group)
+    run("cp", "--sparse=always", disk, lab.primary(f"{group}/v"))
+    lab.protect(f"{group}/v")
+    with lab.start_varve("mount", f"{group}@latest", folder / "past") as mount:
+        wait_until(lambda: "stop this command" in mount.log.read_text() or not mount.running(), "the mount")
+        try:
+            shown = sorted(str(path.relative_to(folder)) for path in folder.glob("past/**/*.txt"))
+            assert shown == [f"past/v/{number}/{number}.txt" for number in formatted]
+        finally:
+            assert mount.stop() == 0, mount.log.read_text()
 
 
 def test_a_file_system_from_before_the_partitions_never_counts(shared_lab, folder):
     lab, disk = shared_lab, folder / "disk"
     run("mkfs.ext4", "-qF", disk, "16M")
-    write_partition_table(disk, 2048, 8 * 2048)
+    write_partition_table(disk, (2048, 8 * 2048))
     keep_as_moment(lab, "swapped", v=disk)
     assert (
         "v has no file system"
@@ -112,7 +138,7 @@ def test_an_iso_image_counts_if_a_partition_guards_it(shared_lab, folder, first_
     lab, disk, group = shared_lab, folder / "disk", f"hybrid{first_sector}"
     descriptors = b"".join((bytes([kind]) + b"CD001\1").ljust(2048, b"\0") for kind in (1, 255))
     disk.write_bytes((bytes(32768) + descriptors).ljust(4 * MiB, b"\0"))
-    write_partition_table(disk, first_sector, 2048)
+    write_partition_table(disk, (first_sector, 2048))
     keep_as_moment(lab, group, v=disk)
     said = lab.varve("mount", f"{group}@latest", folder / "past", expect=1, timeout=120).stderr
     assert ("v/1, whose iso9660" if first_sector == 64 else "v has no file system") in said

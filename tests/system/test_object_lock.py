@@ -4,6 +4,7 @@ import os
 import time
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
+from types import SimpleNamespace
 
 import pytest
 from botocore.exceptions import ClientError
@@ -117,6 +118,40 @@ def test_the_buckets_default_lock_is_followed_and_reaches_older_objects(
     lab.varve("gc")
     findings = lab.json("doctor", config=lab.kit)["findings"]
     assert {finding["severity"] for finding in findings if finding["subject"] == "bucket"} == {"ok"}
+
+
+def test_a_mirror_renews_its_own_locks_and_frees_its_garbage(locking_minio, make_lab, bucket_of):
+    period = timedelta(seconds=12)
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    lab.env |= locking_minio["env"]
+    kit = lab.dir / "mirror.toml"
+    mirror = ("mirror", "--from-store", lab.kit, "--to", locking_minio["store"], "--kit", kit, "--once")
+    for group in ("brief", "g"):
+        lab.create_group(group)
+    host = lab.protect("g/v", "brief/v", size=2 * MiB)
+    lab.load(host, volumes="brief", bytes="1MB").wait()
+    lab.wait("brief", "shipped")
+    lab.varve(*mirror, "--to-set", "store.lock=12s", "--delete-after", "1s")
+    bucket = bucket_of(SimpleNamespace(kit=kit))
+    doomed = versions(bucket, "packs/")
+    lab.varve("group", "delete", "brief", "--yes")
+    lab.load(host, volumes="g", bytes="1MB").wait()
+    lab.wait("g", "shipped")
+    lab.varve("gc")
+    lab.varve(*mirror)
+    needed = {key for key, _ in versions(bucket, "packs/") - doomed}
+    assert doomed and needed
+
+    def is_renewed_and_freed():
+        lab.varve(*mirror)
+        objects = map(bucket.Object, needed)
+        is_renewed = all(
+            one.object_lock_retain_until_date > one.last_modified + 1.5 * period for one in objects
+        )
+        return is_renewed and not doomed & versions(bucket)
+
+    wait_until(is_renewed_and_freed, "the locks to be renewed, and the garbage to go", timeout=120, pause=1)
+    lab.varve("check", "--read-data", "--from-store", kit)
 
 
 def test_a_store_that_ignores_locks_is_not_taken_for_a_locked_one(make_lab):

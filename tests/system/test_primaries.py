@@ -205,6 +205,8 @@ def test_a_rollback_keeps_nothing_that_was_written_through_a_mapping(shared_lab,
         lab.varve("verify", group)  # So that no comparison is due when it writes.
         other.stdin.write(b"\n")
         other.stdout.readline()
+        # The write moves the file's time, and a rollback is refused while the splitter copies it again.
+        lab.wait(group, "protected")
         if sees_mappings:
             assert f"process {other.pid} " in lab.varve(*rollback, expect=1).stderr
         else:

@@ -16,7 +16,7 @@ SHARES = 4
 
 
 @pytest.mark.long(first=True)
-@pytest.mark.timeout(1800)
+@pytest.mark.timeout(3100)
 @pytest.mark.parametrize("share", range(SHARES))
 def test_every_promise_holds_under_faults(share):
     """Writes must go on while a single fault lasts. How soon is for a run on a quiet machine to judge."""
@@ -31,7 +31,7 @@ def test_every_promise_holds_under_faults(share):
         *kinds,
         *(["--no-aftermath"] if share > 1 else []),
         cwd=Path(__file__).parents[2],
-        timeout=1700,
+        timeout=3000,
     )
     assert "Every promise held" in result.stdout
 

@@ -200,6 +200,21 @@ def test_a_plan_fills_its_disks_after_a_loss_in_a_gap(lab, folder):
     assert_protected(lab)
 
 
+def test_a_plan_takes_a_surviving_disk_whose_data_follows_long_zeros(lab, folder):
+    zeros = 257 * MiB
+    lab.create_group("late")
+    with (disk := lab.primary("late/v")).open("wb") as file:
+        file.write(bytes(zeros))  # Written, as all of a device seems to be.
+        file.write(b"data" * 1024)
+    with lab.protect("late/v"):
+        lab.wait("late", "shipped")
+    plan = write_plan(lab, folder, fills=True)
+    head = plan.read_text().partition("[[group]]")[0]
+    plan.write_text(f'{head}[[group]]\nname = "late"\ndisks = {{v = "{disk}"}}\n')
+    assert "is not empty" in recover(lab, plan, "--test", expect=1)["error"]
+    assert recover(lab, plan)["passed"]
+
+
 def states(lab, folder):
     return {each["state"] for each in lab.json(*standby(lab, folder, "--status"))["groups"]}
 
@@ -452,8 +467,9 @@ def test_a_disk_that_was_only_touched_is_compared(lab, folder, runs):
     if not runs:
         service.stop()
     (plan := write_plan(lab, folder)).write_text(plan.read_text().replace('"5s"', '"1m"'))
-    os.utime(folder / "standby/db/v.img")
-    assert recover(lab, plan)["passed"]
+    for arguments in (("--test",), ()):
+        os.utime(folder / "standby/db/v.img")
+        assert recover(lab, plan, *arguments)["passed"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")

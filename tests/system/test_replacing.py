@@ -214,6 +214,48 @@ def test_a_stale_disk_is_refused_while_the_old_splitter_still_serves(shared_lab,
     assert_serves(host.client("moving/v"))
 
 
+def test_a_disk_that_does_not_fit_its_from_is_refused_while_the_old_splitter_still_serves(shared_lab, folder):
+    lab, host, copy = shared_lab, protect(shared_lab, "claiming"), folder / "copy.img"
+    lab.wait("claiming", "protected")
+    shutil.copy(lab.primary("claiming/v"), copy)
+    lab.bookmark("claiming", "then")
+    assert_serves(client := host.client("claiming/v"))
+    client.shutdown()
+    command = [f"claiming/v={copy}" if word.startswith("claiming/v=") else word for word in host.command]
+    assert "not shown to hold" in refusal(host, *command, "--from=claiming@latest", expect=2)
+    (empty := folder / "empty.img").touch()
+    fill = [f"claiming/v={empty}" if word.startswith("claiming/v=") else word for word in host.command]
+    assert "cannot be filled" in refusal(host, *fill, "--from=claiming@none", "--fill", expect=2)
+    empty.write_bytes(b"data")
+    assert "only an empty disk" in refusal(host, *fill, "--from=claiming@then", "--fill", expect=2)
+    assert_serves(client := host.client("claiming/v"))
+    client.shutdown()
+    host.replace(*command, "--from=claiming@then")
+    assert_serves(host.client("claiming/v"))
+
+
+def test_a_disk_that_goes_stale_while_it_is_judged_leaves_the_old_splitter_serving(make_lab, folder):
+    lab = make_lab(set="node.upload_cache=0", store_latency="2ms-10ms", store_list_delay="0s")
+    host, copy = protect(lab, "g"), folder / "copy.img"
+    assert_serves(client := host.client("g/v"))
+    client.shutdown()
+    for state in ("protected", "shipped"):
+        lab.wait("g", state)
+    shutil.copy(lab.primary("g/v"), copy)
+    command = [f"g/v={copy}" if word.startswith("g/v=") else word for word in host.command]
+    lab.set_store(errors=1)
+    with Background(*command, "--replace", log=(log := lab.fresh_path("next")), **host.options) as successor:
+        wait_until(lambda: "is compared with its history" in log.read_text(), "the comparison")
+        successor.pause()
+        lab.set_store(errors=0)
+        (client := host.client("g/v")).pwrite(b"late", 0)
+        client.shutdown()
+        successor.resume()
+        assert successor.process.wait(120) != 0
+    assert host.running()
+    assert host.client("g/v").pread(4, 0) == b"late"
+
+
 def has_state(successor, host):
     with suppress(FileNotFoundError):
         held = Path(f"/proc/{successor.pid}/fd").iterdir()

@@ -8,6 +8,7 @@ import ssl
 import struct
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -74,6 +75,39 @@ def test_revocations_outlast_etcd_and_reach_configs_that_it_has_forgotten(lab):
     assert all(gets_in(lab, kept))
 
 
+def test_the_nodes_disks_keep_a_revocation_that_the_bucket_cannot_give(lab, bucket_of):
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    enrol(lab, "bob")
+    lab.varve("credentials", "revoke", "bob", "--yes")
+    wait_until(lambda: list(lab.data_dir("node1").glob("journal/revoked-*[0-9A-F]")), "node1 to keep it")
+    lab.kill(*lab.names("node"), *lab.names("etcd"))
+    for member in lab.names("etcd"):
+        shutil.rmtree(lab.data_dir(member))
+    stored = lab.data_dir("store") / "objects/varve"
+    keys = [
+        str(each.relative_to(stored))[: -len("+object")] for each in stored.glob("revocations/*/*+object")
+    ]
+    bucket = bucket_of(lab)
+    for key in keys:
+        bucket.put_object(Key=key, Body=b"rotten")
+    lab.lab("up")
+    founder = lab.root / "cluster.toml"
+    lab.varve("adopt", "--yes", config=founder)
+
+    def is_in_doubt():
+        attention = lab.json("status", config=founder)["attention"]
+        return "revocations-unread" in [entry["cause"] for entry in attention]
+
+    listed = lab.json("credentials", "list", config=founder)
+    assert [each["name"] for each in listed if each["revoked"]] == ["bob"]
+    wait_until(is_in_doubt, "status to say why people are shut out")
+    for key in keys:
+        bucket.Object(key).delete()
+    wait_until(lambda: not is_in_doubt(), "the doubt to end")
+
+
 def test_a_token_ends_with_its_makers_certificate_unless_that_is_renewed(shared_lab):
     lab, configs, ids, tokens = shared_lab, {}, {}, {}
     for name, valid in (("revoked", "730d"), ("renewed", "20s"), ("expired", "20s")):
@@ -124,23 +158,51 @@ def test_a_download_ends_with_its_token(shared_lab):
         download.read()
 
 
-def ports_that_admit(lab, node):
-    """How many of the etcd members' ports, for clients and for Raft, answer that node's certificate."""
+def connections_to_etcd(lab, node):
+    """One to each of the members' ports, for clients and for Raft, with that node's certificate."""
     config = tomllib.loads(Path(lab.process(node)["config"]).read_text())["etcd"]
     (pem := lab.fresh_path("etcd.pem")).write_text(config["certificate"] + config["key"])
     context = ssl.create_default_context(cadata=config["ca"])
     context.load_cert_chain(pem)
-
-    def admits(address):
-        with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as member:
-            try:
-                member.request("GET", "/version")
-                return member.getresponse().status == 200
-            except OSError:
-                return False
-
     members = tomllib.loads(Path(lab.processes("etcd")[0]["config"]).read_text())["etcd"]
-    return sum(map(admits, members["endpoints"] + members["peers"]))
+    addresses = members["endpoints"] + members["peers"]
+    return [http.client.HTTPSConnection(address, context=context, timeout=60) for address in addresses]
+
+
+def is_answered(connection):
+    try:
+        connection.request("GET", "/version")
+        reply = connection.getresponse()
+        return reply.read() != b"" and reply.status == 200
+    except (OSError, http.client.HTTPException):
+        connection.close()
+        return False
+
+
+def ports_that_admit(lab, node):
+    def admits(connection):
+        with closing(connection):
+            return is_answered(connection)
+
+    return sum(map(admits, connections_to_etcd(lab, node)))
+
+
+def test_a_revoked_nodes_open_connections_to_etcd_end_though_a_companion_is_paused(lab):
+    lab.stopped.add("node3")
+    lab.create_group("g")
+    client = lab.protect("g/v").client("g/v")
+    wait_until(lambda: "node3" in {each["name"] for each in lab.json("credentials", "list")}, "its listing")
+    connections = connections_to_etcd(lab, "node3")
+    wait_until(lambda: all(map(is_answered, connections)), "every member to answer")
+    members = [each["pid"] for each in lab.processes("etcd")]
+    (companion,) = psutil.Process(members[0]).children()
+    companion.suspend()
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: not any(map(is_answered, connections)), "etcd to close them")
+
+    client.pwrite(b"after", 0)
+    lab.create_group("later")
+    assert [each["pid"] for each in lab.processes("etcd")] == members
 
 
 def test_etcd_refuses_a_revoked_node_also_on_a_new_disk(lab):
@@ -166,6 +228,33 @@ def test_etcd_refuses_a_renewed_config_that_its_node_has_not_started_on(lab):
     wait_until(lambda: ports_that_admit(lab, "node3") == 6, "every member to answer")
     lab.varve("credentials", "revoke", "node3", "--yes")
     wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
+
+
+def test_etcd_refuses_a_config_that_was_renewed_while_no_node_answered(lab):
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    lab.stopped.add("node3")
+    lab.kill(*lab.names("node"))
+    as_founder(lab, "credentials", "renew", lab.process("node3")["config"])
+    for node in ("node1", "node2"):
+        lab.start(node)
+    wait_until(lambda: ports_that_admit(lab, "node3") == 6, "every member to answer")
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
+
+
+def test_renewals_at_once_while_no_node_answers_are_all_listed(lab):
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    copies = [shutil.copy(lab.process("node3")["config"], lab.fresh_path("node3.toml")) for _ in range(8)]
+    lab.kill(*lab.names("node"))
+    with ThreadPoolExecutor(len(copies)) as pool:
+        renewals = pool.map(lambda copy: as_founder(lab, "credentials", "renew", copy, "--json"), copies)
+        renewed = {json.loads(done.stdout)["id"] for done in renewals}
+    lab.start_together(*lab.names("node"))
+    wait_until(lambda: renewed <= {each["id"] for each in lab.json("credentials", "list")}, "their listing")
 
 
 def test_a_node_is_trusted_again_though_its_renewal_seems_older_than_its_revocation(lab, folder):

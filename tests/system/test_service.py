@@ -56,8 +56,9 @@ def test_whatever_is_wrong_with_other_volumes_one_starts_and_is_replaced(shared_
         host.start()
         client = host.client("odd/good")
         host.replace()
+        refusals = [f"cannot protect odd/{name}" for name in (*spoil, "busy", "note")]
+        wait_until(lambda: all(each in host.log.read_text() for each in refusals), "each to be refused")
     assert_works(client, b"served")
-    assert all(f"cannot protect odd/{name}" in host.log.read_text() for name in (*spoil, "busy", "note"))
     host.replace()
     assert_works(host.client("odd/busy"), b"taken up at the next reload")
 

@@ -299,6 +299,22 @@ def test_mistakes_are_refused_and_change_nothing(lab):
     assert released["protect"]["arguments"][1] == f"g@position:{released['groups'][0]['position']}"
 
 
+def test_a_release_claims_no_point_for_a_volume_that_was_retired_since(lab):
+    lab.create_group("g")
+    host = lab.protect("g/data", "g/log", size=MiB)
+    lab.wait("g", "shipped")
+    position = once(lab)["position"]
+    host.stop()
+    lab.varve("volume", "retire", "g/log", "--yes")
+
+    def claims():
+        arguments = lab.json("standby", "g", "--to", lab.dir / "standby", "--release")["protect"]["arguments"]
+        return [word for word in arguments if "@position:" in word]
+
+    # The release does not wait long for a cluster.
+    wait_until(lambda: claims() == [f"g/data@position:{position}"], "a claim for the other volume alone")
+
+
 def test_the_splitter_of_an_earlier_failover_releases_nothing(lab):
     lab.create_group("g")
     host = lab.protect("g/v", size=MiB)

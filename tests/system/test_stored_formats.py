@@ -23,6 +23,7 @@ NEED_NOT_OPEN = {
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
     "etcd/members",  # It would send the nodes to the captured lab's etcd. scripts/layouts guards it.
+    "etcd/went-back",  # No node would use the fixture's etcd.
     "roll-call/question",  # These two last for seconds.
     "roll-call/answer",
     "mirror/notes/SEQUENCE",  # These two lie in a second bucket, and no point needs them.
@@ -31,10 +32,12 @@ NEED_NOT_OPEN = {
     "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these three reads them.
     "upgrade/VERSION/groups/NAME",
     "successor-door",
+    "nodes",  # It would send a splitter to the captured lab's nodes, and is only a list of addresses.
     "moving",  # It lasts while `adopt` moves to a mirror, and is only a list of names.
+    "moving-turn",  # It lasts while a node ends such a move.
     "locks/bucket",  # Any other text makes a pass renew every lock. The lab's store has no versions.
     "collection/kept/packs/ID",  # These two say all by being there.
-    "revocations-partial",
+    "revocations-doubt",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 
@@ -121,8 +124,10 @@ class OldEstate:
     def read_the_configs(self):
         configs = self.folder / "configs"
         ours = f"--set=cluster.nodes={self.lab.process('node1')['address']}"
+        store = tomllib.loads(self.lab.kit.read_text())["store"]
+        our_store = [f"--set=store.{name}={store[name]}" for name in ("url", "access_key", "secret_key")]
         for name in ("node1", "etcd1"):
-            renew = ("credentials", "renew", configs / f"{name}.toml", ours)
+            renew = ("credentials", "renew", configs / f"{name}.toml", ours, *our_store)
             self.lab.varve(*renew, config=configs / "cluster.toml")
         for name in ("admin", "hooks"):
             renew = ("credentials", "renew", configs / f"{name}.toml")

@@ -1,5 +1,7 @@
 """With more groups than nodes, `status` asks each node once for all its groups."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from lab.harness.programs import KiB, wait_until
 
 
@@ -31,3 +33,17 @@ def test_groups_that_are_stuck_hide_no_other_of_their_node(make_lab):
     for name in before.keys() - stuck:
         assert after[name]["leader"] == before[name]["leader"]
         assert after[name]["lag_seconds"] is not None
+
+
+def test_status_calls_no_group_leaderless_while_it_is_deleted(lab):
+    def leaderless():
+        return [group["name"] for group in lab.json("status")["groups"] if not group["leader"]]
+
+    with ThreadPoolExecutor() as pool:
+        for name in (f"g{number}" for number in range(10)):
+            lab.create_group(name)
+            wait_until(lambda: not leaderless(), "a leader")
+            deletion = pool.submit(lab.varve, "group", "delete", name, "--yes")
+            while not deletion.done():
+                assert not leaderless()
+            deletion.result()

@@ -9,6 +9,7 @@ import signal
 import socket
 import threading
 import time
+from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -20,6 +21,7 @@ from lab.harness.mounts import CAN_MOUNT
 from lab.harness.points import SECOND
 from lab.harness.postgres import PROGRAMS, postgres
 from lab.harness.programs import VARVE, Background, MiB, run, wait_until
+from tests.fixtures.capture import Etcd, without_seal
 
 # Tries upgrades from real earlier programs. Off, since those must be built first, as scripts/upgrade does.
 # Set it before a release, or after a change of format. The gain is no figure, and it has no journal entry.
@@ -232,6 +234,11 @@ def start_load(site, *hosts):
     return load
 
 
+def keys_without_a_seal(lab):
+    values = {b64decode(key).decode(): b64decode(value) for key, value in Etcd(lab).dump()["values"].items()}
+    return {key for key, value in values.items() if value and without_seal(value) == value}
+
+
 def test_an_upgrade_under_load_stops_nothing(site):
     lab, load = site.lab, start_load(site)
     command = site.begin()
@@ -250,6 +257,7 @@ def test_an_upgrade_under_load_stops_nothing(site):
     assert not list(lab.dir.rglob("old-program*"))
     refusal = run(OLD, "group", "show", "slow", env=lab.env_with(lab.admin_config), expect=3)
     assert "of the protocol" in refusal.stderr
+    wait_until(lambda: keys_without_a_seal(lab) == {"varve/protocol"}, "the old values to be sealed")
 
 
 @pytest.mark.parametrize("missed", ["b", "node3"])
@@ -267,6 +275,7 @@ def test_the_switch_waits_for_what_was_missed_and_can_be_cancelled(site, missed)
     assert lab.group("gap")["policy"]["on_overload"] == "slow"
     site.new("upgrade", "--cancel")
     assert lab.group("gap")["policy"]["on_overload"] == "gap"
+    assert "varve/groups/gap" in keys_without_a_seal(lab)
 
     site.mark("midst", "slow", "gap")
     assert set(site.left_to_do()) == {missed, "node2", "node3"}
@@ -464,6 +473,7 @@ def test_a_slow_host_that_has_stopped_is_named_but_not_waited_for(site):
     site.reload_all(but=["c"])
     site.finish(command)
     assert set(site.left_to_do()) == {"c"}
+    site.new("upgrade", "--timeout=20s")
 
 
 def test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_release(site):

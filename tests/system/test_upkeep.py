@@ -29,6 +29,18 @@ def test_an_upkeep_node_is_used_while_it_runs_and_missed_when_it_does_not(make_l
     lab.varve("check", "--read-data")
 
 
+def test_the_warning_goes_once_the_upkeep_node_answers(make_lab):
+    address = f"127.0.0.1:{free_port()}"
+    lab = make_lab(store_latency="2ms-10ms", store_errors=0, set=f"store.upkeep_node={address}")
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    lab.varve("gc")
+    assert "upkeep-node-unused" in causes(lab)
+    with start_upkeep_node(lab, address):
+        wait_until(lambda: "upkeep-node-unused" not in causes(lab), "the warning's end", pause=0.5)
+
+
 def test_an_upkeep_node_heeds_revocations_from_before_and_after_its_start(make_lab):
     lab = make_lab(store_latency="2ms-10ms")
     address = f"127.0.0.1:{free_port()}"

@@ -1,5 +1,7 @@
 #include "world/world.h"
 
+#include "base/util/mistakes.h"
+
 namespace varve::sim {
 
 Instant Process::now() { return world_.now() - steady_lag_; }
@@ -86,6 +88,7 @@ void World::step() {
 }
 
 void World::run(const std::function<Task<>()>& main, Duration limit) {
+  const uint64_t mistakes = mistakes_reported();
   bool ended = false;
   std::exception_ptr failure;
   Scope scope;
@@ -101,6 +104,9 @@ void World::run(const std::function<Task<>()>& main, Duration limit) {
   });
   while (!ended) step();
   if (failure) std::rethrow_exception(failure);
+  // The product mends these, so they would otherwise hide from every test.
+  if (mistakes_reported() != mistakes)
+    throw Error(ErrorCode::kFailed, "all else went right, but the product caught mistakes of its own");
 }
 
 Timestamp World::true_time() const {

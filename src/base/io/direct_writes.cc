@@ -93,19 +93,21 @@ void write_wave(const Descriptor& file, std::vector<DirectWrite> writes) {
 
 }  // namespace
 
-// The aligned copy takes one huge page at a time, however large the writes are.
+// The aligned copy takes one huge page at a time, however large the writes are. A kill can come between two
+// waves, so only a write that fits in none is cut.
 void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writes) {
   std::vector<DirectWrite> wave;
   size_t room = kHugePage;
   for (const DirectWrite& write : writes) {
     for (size_t at = 0; at < write.content.size();) {
-      const size_t length = std::min(room, write.content.size() - at);
+      const size_t length = std::min<size_t>(kHugePage, write.content.size() - at);
+      if (length > room || wave.size() == kDepth) {
+        write_wave(file, std::exchange(wave, {}));
+        room = kHugePage;
+      }
       wave.push_back({write.offset + at, write.content.slice(at, length)});
       at += length;
       room -= length;
-      if (room > 0 && wave.size() < kDepth) continue;
-      write_wave(file, std::exchange(wave, {}));
-      room = kHugePage;
     }
   }
   if (!wave.empty()) write_wave(file, std::move(wave));

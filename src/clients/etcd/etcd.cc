@@ -21,6 +21,8 @@ constexpr size_t kFirstPageKeys = 8;
 constexpr size_t kMostPageKeys = 500;
 constexpr size_t kPageGrowth = 4;
 constexpr size_t kPageBytes = 512 * kKiB;
+constexpr Duration kTimeForPage = 5s;
+constexpr size_t kSealedAtOnce = 16;
 
 // A watch's member is checked after each silence. etcd leaves out the notice of progress that follows a
 // change, so a sound watch is silent for two or three of them.
@@ -122,31 +124,109 @@ size_t Etcd::next_page_keys(size_t keys, size_t bytes) {
   return std::clamp<size_t>(kPageBytes * keys / (bytes + 1), 1, std::min(kPageGrowth * keys, kMostPageKeys));
 }
 
+// The keys under a prefix, at one revision.
+struct Etcd::Pages {
+  using Read = std::function<Task<Json>(Json)>;
+
+  Pages(const std::string& prefix, Read read_page)
+      : request{{"key", to_base64(prefix)}, {"range_end", to_base64(end_of(prefix))}},
+        read(std::move(read_page)) {}
+
+  Task<Json::array_t> next() {
+    Json page;
+    while (page.is_null()) {
+      request["limit"] = limit;
+      if (revision != Revision{}) request["revision"] = revision.value;
+      try {
+        page = co_await read(request);
+      } catch (const Error& error) {
+        // Large values may have followed small ones.
+        if (error.code() != ErrorCode::kUnavailable || limit <= kFirstPageKeys) throw;
+        limit = kFirstPageKeys;
+      }
+    }
+    if (revision == Revision{}) revision = revision_of(page);
+    Json::array_t pairs = items(page, "kvs");
+    has_more = flag(page, "more");
+    if (!has_more) co_return pairs;
+    if (pairs.empty()) throw Error(ErrorCode::kUnavailable, "etcd sent an empty page of an unfinished list");
+    size_t size = 0;
+    for (const Json& pair : pairs) size += text(pair, "value").size() / 4 * 3;
+    request["key"] = to_base64(bytes(pairs.back(), "key") + '\0');
+    limit = next_page_keys(pairs.size(), size);
+    co_return pairs;
+  }
+
+  Json request;
+  Read read;
+  Revision revision;
+  size_t limit = kFirstPageKeys;
+  bool has_more = true;
+};
+
 Task<KvListing> Etcd::list(std::string prefix) {
   KvListing listing;
-  Json request{{"key", to_base64(prefix_ + prefix)}, {"range_end", to_base64(end_of(prefix_ + prefix))}};
-  for (size_t limit = kFirstPageKeys;;) {
-    request["limit"] = limit;
-    Json page;
-    try {
-      page = co_await gateway_->read("kv/range", request);
-    } catch (const Error& error) {
-      // Large values may have followed small ones.
-      if (error.code() != ErrorCode::kUnavailable || limit <= kFirstPageKeys) throw;
-      limit = kFirstPageKeys;
-      continue;
-    }
-    if (listing.revision == Revision{}) listing.revision = revision_of(page);
-    const auto pairs = items(page, "kvs");
-    size_t size = 0;
-    for (const Json& pair : pairs)
-      size += listing.entries.emplace_back(entry_of(pair, prefix_.size())).value.size();
-    if (!flag(page, "more")) co_return listing;
-    if (pairs.empty()) throw Error(ErrorCode::kUnavailable, "etcd sent an empty page of an unfinished list");
-    request["key"] = to_base64(prefix_ + listing.entries.back().key + '\0');
-    request["revision"] = listing.revision.value;
-    limit = next_page_keys(pairs.size(), size);
+  Pages pages(prefix_ + prefix, std::bind_front(&Gateway::read, gateway_.get(), "kv/range"));
+  while (pages.has_more) {
+    for (const Json& pair : co_await pages.next()) listing.entries.push_back(entry_of(pair, prefix_.size()));
   }
+  listing.revision = pages.revision;
+  co_return listing;
+}
+
+Task<std::optional<uint64_t>> Etcd::digest(Address member, Revision revision) {
+  Pages pages(prefix_, [this, index = gateway_->index_of(member)](Json request) {
+    return with_timeout(kTimeForPage, "reading a member", gateway_->maintain(index, "kv/range", request));
+  });
+  pages.revision = revision;
+  uint64_t sum = 0;
+  while (pages.has_more) {
+    for (const Json& pair : co_await pages.next()) {
+      if (seal_of(pair) == SealState::kBroken) co_return std::nullopt;
+      for (const char* field : {"key", "mod_revision", "value"})
+        sum = checksum(as_view(text(pair, field)), sum);
+    }
+  }
+  co_return sum;
+}
+
+void Etcd::seal_values_but(std::set<std::string> keys) { batches_->seal_values_but(std::move(keys)); }
+
+// Damage can make a value seem to have no seal, and sealing it would spread that to the sound members.
+Task<> Etcd::seal_old_values() {
+  bool has_left_some = false;
+  Pages pages(prefix_, std::bind_front(&Gateway::read, gateway_.get(), "kv/range"));
+  while (pages.has_more) {
+    const Json::array_t pairs = co_await pages.next();
+    co_await parallel_for(pairs.size(), kSealedAtOnce, [&](size_t index) -> Task<> {
+      if (seal_of(pairs[index]) != SealState::kAbsent) co_return;
+      const KvEntry old = entry_of(pairs[index], prefix_.size());
+      if (old.value.empty() || !batches_->seals(old.key)) co_return;
+      const auto is_alike = [&](const Json& pair) { return pair == pairs[index]; };
+      if ((co_await gateway_->poll(prefix_ + old.key, is_alike)).agreed == true) {
+        co_await commit({.expect = {{old.key, old.revision}}, .changes = {{old.key, old.value}}});
+      } else {
+        has_left_some = true;
+      }
+    });
+  }
+  if (has_left_some) throw Error(ErrorCode::kUnavailable, "etcd's members did not agree on some values");
+}
+
+Task<Etcd::Standing> Etcd::ask_members(EtcdMark mark) {
+  const auto has_it = [&](const Json& pair) {
+    return bytes(pair, "key") == prefix_ + mark.key && number(pair, "mod_revision") >= mark.revision.value;
+  };
+  const Gateway::Votes votes = co_await gateway_->poll(prefix_ + mark.key, has_it);
+  if (votes.agreed) co_return *votes.agreed ? Standing::kThere : Standing::kForgotten;
+  if (votes.right > 0) co_return Standing::kDisputed;
+  throw Error(ErrorCode::kUnavailable, "a member of etcd lacks a change, and no other has answered");
+}
+
+EtcdMark& Etcd::mark() { return batches_->mark(); }
+
+Task<> Etcd::put_without_mark(std::string key) {
+  co_await gateway_->write("kv/put", {{"key", to_base64(prefix_ + key)}});
 }
 
 Task<std::optional<Revision>> Etcd::commit(KvTransaction transaction) {

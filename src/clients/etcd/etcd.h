@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,14 @@ struct EtcdOptions {
 struct EtcdMember {
   uint64_t id = 0;
   std::vector<std::string> peer_urls;
+};
+
+// A key that a client writes with each of its commits, and nobody else does. An etcd in which it is older has
+// forgotten one of those commits, however far others have taken it since.
+struct EtcdMark {
+  std::string key;
+  std::string cluster_id;
+  Revision revision;
 };
 
 class Etcd : public Kv {
@@ -61,6 +70,28 @@ class Etcd : public Kv {
   Task<> remove_member(uint64_t id);
   Task<std::vector<EtcdMember>> add_member(std::string peer_url);  // Returns all, the new one too.
 
+  // Of all keys and values that this very member holds at `revision`. Nothing if a seal is broken.
+  Task<std::optional<uint64_t>> digest(Address member, Revision revision);
+
+  // Commits seal their values from now on, which releases up to 0.4.0 cannot read. Reads always take both
+  // kinds. A key that ends in '/' stands for all that begin with it.
+  void seal_values_but(std::set<std::string> keys);
+
+  // Writes each value that should have a seal, and has none, once more. That moves its revision.
+  // Throws kUnavailable in the end if no two members gave one of them alike.
+  Task<> seal_old_values();
+
+  // With a key, every commit moves the mark, or throws kUnavailable if it is older in etcd. Such a commit has
+  // room for two changes and expectations fewer.
+  EtcdMark& mark();
+
+  // What the members say of a mark, each by itself: one may be damaged, and no seal covers a revision.
+  // kDisputed if one has it, but no two agree. Throws kUnavailable if none has it, and no two agree.
+  enum class Standing : uint8_t { kThere, kDisputed, kForgotten };
+  Task<Standing> ask_members(EtcdMark mark);
+
+  Task<> put_without_mark(std::string key);  // With an empty value.
+
   // How many keys list() asks for after a page of `keys`, at least one, whose values had `bytes` in all.
   static size_t next_page_keys(size_t keys, size_t bytes);
 
@@ -68,6 +99,7 @@ class Etcd : public Kv {
   class Gateway;
   class Watch;
   class Batches;
+  struct Pages;
   std::unique_ptr<Gateway> gateway_;
   std::string prefix_;
   std::unique_ptr<Batches> batches_;

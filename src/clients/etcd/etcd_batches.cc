@@ -46,22 +46,6 @@ bool may_join(const std::vector<KvTransaction>& batch, const KvTransaction& next
              batch, [&](const auto& each) { return bears_on(each, next) || bears_on(next, each); });
 }
 
-Json request_for(const KvTransaction& transaction, const std::string& prefix) {
-  Json request{{"compare", Json::array()}, {"success", Json::array()}};
-  for (const auto& [key, revision] : transaction.expect) {
-    request["compare"].push_back({{"key", to_base64(prefix + key)},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", revision.value}});
-  }
-  for (const KvChange& change : transaction.changes) {
-    Json operation{{"key", to_base64(prefix + change.key)}};
-    if (change.value) operation["value"] = to_base64(change.value->text());
-    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
-  }
-  return request;
-}
-
 // A transaction without conditions, of requests of one `kind`.
 Json join(const std::string& kind, Json::array_t requests) {
   for (Json& request : requests) request = {{"request_" + kind, std::move(request)}};
@@ -128,17 +112,59 @@ Task<std::vector<std::optional<KvEntry>>> Etcd::Batches::get_all(const std::vect
   co_return entries;
 }
 
+Json Etcd::Batches::request_for(const KvTransaction& transaction) const {
+  Json request{{"compare", Json::array()}, {"success", Json::array()}};
+  for (const auto& [key, revision] : transaction.expect) {
+    request["compare"].push_back({{"key", to_base64(prefix_ + key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", revision.value}});
+  }
+  for (const KvChange& change : transaction.changes) {
+    Json operation{{"key", to_base64(prefix_ + change.key)}};
+    if (change.value) {
+      const std::string_view value = change.value->text();
+      operation["value"] = to_base64(seals(change.key) ? seal_value(prefix_ + change.key, value) : value);
+    }
+    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
+  }
+  return request;
+}
+
+// `request` is a transaction without conditions.
+Task<Json> Etcd::Batches::write_with_mark(Json request) {
+  const std::string key = to_base64(prefix_ + mark_.key);
+  request["success"].push_back({{"request_put", {{"key", key}}}});
+  if (mark_.revision != Revision{}) {
+    request["compare"].push_back(
+        {{"key", key}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", mark_.revision.value - 1}});
+  }
+  Json reply = co_await gateway_.write("kv/txn", std::move(request));
+  if (!flag(reply, "succeeded")) throw Error(ErrorCode::kUnavailable, "etcd lacks this node's last change");
+  if (std::exchange(mark_.cluster_id, gateway_.cluster_id()) != gateway_.cluster_id()) mark_.revision = {};
+  mark_.revision = std::max(mark_.revision, revision_of(reply));
+  co_return reply;
+}
+
 Task<std::vector<std::optional<Revision>>> Etcd::Batches::commit_all(
     const std::vector<KvTransaction>& transactions) {
   Json::array_t requests;
-  for (const KvTransaction& transaction : transactions) requests.push_back(request_for(transaction, prefix_));
-  const bool is_alone = transactions.size() == 1;
+  for (const KvTransaction& transaction : transactions) requests.push_back(request_for(transaction));
+  const bool is_alone = transactions.size() == 1 && mark_.key.empty();
   Json request = is_alone ? std::move(requests.front()) : join("txn", std::move(requests));
-  const Json reply = co_await gateway_.write("kv/txn", std::move(request));
+  Task<Json> sending =
+      mark_.key.empty() ? gateway_.write("kv/txn", std::move(request)) : write_with_mark(std::move(request));
+  const Json reply = co_await std::move(sending);
   std::vector<std::optional<Revision>> revisions;
   for (const Json& each : is_alone ? Json::array_t(1, reply) : split("txn", reply, transactions.size()))
     revisions.push_back(flag(each, "succeeded") ? std::optional(revision_of(reply)) : std::nullopt);
   co_return revisions;
+}
+
+bool Etcd::Batches::seals(const std::string& key) const {
+  return unsealed_ && std::ranges::none_of(*unsealed_, [&](const std::string& spared) {
+           return spared.ends_with('/') ? key.starts_with(spared) : key == spared;
+         });
 }
 
 }  // namespace varve

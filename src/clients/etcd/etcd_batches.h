@@ -17,13 +17,21 @@ class Etcd::Batches {
     return commits_.ask(std::move(transaction));
   }
 
+  void seal_values_but(std::set<std::string> keys) { unsealed_ = std::move(keys); }
+  bool seals(const std::string& key) const;
+  EtcdMark& mark() { return mark_; }
+
  private:
+  nlohmann::json request_for(const KvTransaction& transaction) const;
+  Task<nlohmann::json> write_with_mark(nlohmann::json request);
   Task<nlohmann::json::array_t> read_together(nlohmann::json::array_t ranges);
   Task<std::vector<std::optional<KvEntry>>> get_all(const std::vector<std::string>& keys);
   Task<std::vector<std::optional<Revision>>> commit_all(const std::vector<KvTransaction>& transactions);
 
   Gateway& gateway_;
   std::string prefix_;
+  std::optional<std::set<std::string>> unsealed_;  // Not set while no value gets a seal.
+  EtcdMark mark_;
   Instant reads_alone_until_ = Instant::min();
   Coalescer<std::string, std::optional<KvEntry>> reads_;
   Coalescer<KvTransaction, std::optional<Revision>> commits_;

@@ -1,7 +1,10 @@
 #include "clients/etcd/etcd_gateway.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/util/base64.h"
 #include "base/util/defer.h"
+#include "clients/etcd/etcd_json.h"
 
 namespace varve {
 namespace {
@@ -14,6 +17,7 @@ constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
+constexpr Duration kTimeForVote = 2s;
 constexpr const char* kRange = "kv/range";
 
 // With this header, a member without a leader refuses calls at once, and ends its watches.
@@ -46,15 +50,20 @@ Etcd::Gateway::Gateway(EtcdOptions options)
   use_endpoints(options.endpoints);
 }
 
+size_t Etcd::Gateway::index_of(const Address& endpoint) {
+  const size_t member = std::ranges::find(endpoints_, endpoint) - endpoints_.begin();
+  if (member == endpoints_.size()) endpoints_.push_back(endpoint);
+  members_.resize(endpoints_.size());
+  return member;
+}
+
 void Etcd::Gateway::use_endpoints(const std::vector<Address>& endpoints) {
   if (endpoints.empty()) throw Error(ErrorCode::kUsage, "etcd has no endpoints");
   used_.clear();
   for (const Address& endpoint : endpoints) {
-    const size_t member = std::ranges::find(endpoints_, endpoint) - endpoints_.begin();
-    if (member == endpoints_.size()) endpoints_.push_back(endpoint);
+    const size_t member = index_of(endpoint);
     if (std::ranges::count(used_, member) == 0) used_.push_back(member);
   }
-  members_.resize(endpoints_.size());
   if (std::ranges::count(used_, member_) == 0) member_ = used_.front();
 }
 
@@ -166,7 +175,58 @@ Task<Json> Etcd::Gateway::read(std::string path, Json request) {
     co_await sleep_for(patience_);
     throw lost_at_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
   };
-  co_return co_await race(keep_reading(path, request), give_up());
+  Json reply = co_await race(keep_reading(path, request), give_up());
+  if (etcd_json::has_broken_seal(reply)) reply = co_await read_past_damage(path, request);
+  co_return reply;
+}
+
+Task<Json> Etcd::Gateway::read_past_damage(const std::string& path, const Json& request) {
+  const std::vector<size_t> members = used_;
+  for (const size_t member : members) {
+    try {
+      Json reply =
+          co_await with_timeout(patience_ / std::ssize(members), "asking etcd", ask(member, path, request));
+      if (!etcd_json::has_broken_seal(reply)) {
+        member_ = member;
+        co_return reply;
+      }
+      spdlog::warn("etcd at {} has a damaged value: a restart mends that member", endpoints_[member]);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }
+  throw Error(ErrorCode::kUnavailable, "a value is damaged on every member of etcd that answers");
+}
+
+Task<Etcd::Gateway::Votes> Etcd::Gateway::poll(std::string key, std::function<bool(const Json&)> is_right) {
+  std::vector<size_t> members = used_;
+  std::ranges::stable_sort(members, std::greater(), [&](size_t member) { return members_[member].answered; });
+  const Json request{{"key", to_base64(key)}};
+  const std::string cluster = cluster_id_;
+  Votes votes;
+  std::set<std::string> voters;  // One member may have two addresses.
+  std::set<size_t> mistaken;
+  std::optional<size_t> sound;
+  for (const size_t member : members) {
+    try {
+      const Json reply =
+          co_await with_timeout(kTimeForVote, "asking etcd", maintain(member, kRange, request));
+      const Json header = etcd_json::part(reply, "header");
+      if (header.value("cluster_id", Json()).dump() != cluster) continue;
+      if (!voters.insert(etcd_json::text(header, "member_id")).second) continue;
+      const Json::array_t pairs = etcd_json::items(reply, "kvs");
+      const bool is_so = is_right(pairs.empty() ? Json::object() : pairs.front());
+      if (is_so) sound = member;
+      if (!is_so) mistaken.insert(member);
+      if (++(is_so ? votes.right : votes.wrong) < std::min<size_t>(2, members.size())) continue;
+      votes.agreed = is_so;
+      break;
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }
+  if (sound && votes.agreed != false && mistaken.contains(member_)) member_ = *sound;
+  co_return votes;
 }
 
 Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }

@@ -15,7 +15,8 @@ class Etcd::Gateway {
 
   explicit Gateway(EtcdOptions options);
 
-  // For a call that is safe to repeat. A member that is slow to answer is raced against the others.
+  // For a call that is safe to repeat. A member that is slow to answer is raced against the others,
+  // and one that answers with a broken seal is passed over.
   Task<Json> read(std::string path, Json request);
 
   // For one that is not: it reaches one member at most.
@@ -24,9 +25,19 @@ class Etcd::Gateway {
   // For one that may take a minute, to that very member.
   Task<Json> maintain(size_t member, std::string path, Json request);
 
+  // Asks one member after another for `key`, until two agree on whether its pair `is_right`, or the only one
+  // has answered. The pair is empty if the key is absent. Later calls go to a member where it was right.
+  struct Votes {
+    size_t right = 0;
+    size_t wrong = 0;
+    std::optional<bool> agreed;
+  };
+  Task<Votes> poll(std::string key, std::function<bool(const Json&)> is_right);
+
   void use_endpoints(const std::vector<Address>& endpoints);
   std::vector<size_t> members() const { return used_; }
   const Address& endpoint(size_t member) const { return endpoints_[member]; }
+  size_t index_of(const Address& endpoint);
   const Json& term() const { return term_; }
   const std::string& cluster_id() const { return cluster_id_; }
   void trust_only(std::string cluster_id) { trusted_id_ = std::move(cluster_id); }
@@ -59,6 +70,7 @@ class Etcd::Gateway {
   Task<> search();
   Task<Json> give_up_when_passed(size_t member);
   Task<Json> keep_reading(const std::string& path, const Json& request);
+  Task<Json> read_past_damage(const std::string& path, const Json& request);
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 

@@ -7,6 +7,7 @@
 #include "base/util/base64.h"
 #include "base/util/error.h"
 #include "clients/etcd/kv.h"
+#include "clients/etcd/seal.h"
 
 namespace varve::etcd_json {
 
@@ -40,8 +41,17 @@ inline uint64_t number(const Json& object, const char* field) {
 inline Revision revision_of(const Json& reply) { return {number(part(reply, "header"), "revision")}; }
 
 inline KvEntry entry_of(const Json& pair, size_t prefix_size) {
-  return {
-      bytes(pair, "key").erase(0, prefix_size), Bytes(bytes(pair, "value")), {number(pair, "mod_revision")}};
+  std::string key = bytes(pair, "key");
+  Bytes value = unseal_value(key, Bytes(bytes(pair, "value")));
+  return {key.erase(0, prefix_size), std::move(value), {number(pair, "mod_revision")}};
+}
+
+inline SealState seal_of(const Json& pair) { return check_seal(bytes(pair, "key"), bytes(pair, "value")); }
+
+// At any depth of a reply.
+inline bool has_broken_seal(const Json& json) {  // NOLINT(misc-no-recursion)
+  if (json.contains("mod_revision")) return seal_of(json) == SealState::kBroken;
+  return json.is_structured() && std::any_of(json.begin(), json.end(), has_broken_seal);
 }
 
 }  // namespace varve::etcd_json

@@ -48,7 +48,10 @@ Book& book() {
 IpAddresses ask_resolver(const std::string& host) {
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
-  if (::getaddrinfo(host.c_str(), nullptr, &wanted, &first) != 0) return {};
+  // RFC 6761 gives these names to this machine. libcurl knows that, but glibc would ask DNS, for each
+  // request.
+  const char* const name = host.ends_with(".localhost") ? "localhost" : host.c_str();
+  if (::getaddrinfo(name, nullptr, &wanted, &first) != 0) return {};
   IpAddresses found;
   for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
     boost::asio::ip::tcp::endpoint endpoint;

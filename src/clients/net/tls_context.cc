@@ -21,6 +21,14 @@ std::optional<Identity> holder_of(const X509& certificate) {
   return Identity{*role, name, serial_of(certificate), time_of(X509_get0_notAfter(&certificate))};
 }
 
+// Whether this complaint is of a certificate's dates, which are right at `time`.
+bool has_only_wrong_date(X509_STORE_CTX& store, Timestamp time) {
+  const int error = X509_STORE_CTX_get_error(&store);
+  if (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID) return false;
+  const X509* certificate = X509_STORE_CTX_get_current_cert(&store);
+  return time_of(X509_get0_notBefore(certificate)) <= time && time < time_of(X509_get0_notAfter(certificate));
+}
+
 void require(bool holds, std::string_view problem) {
   ERR_clear_error();
   if (!holds) throw Error(ErrorCode::kUsage, "bad credentials: {}", problem);
@@ -64,10 +72,15 @@ void TlsContext::load(const TlsCredentials& credentials) {
 }
 
 int TlsContext::verify(int chain_is_sound, X509_STORE_CTX* store) {
-  if (chain_is_sound == 0 || X509_STORE_CTX_get_error_depth(store) > 0) return chain_is_sound;
   const auto* session =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto* self = static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+  // Either clock will do. The other may be wrong, and only a handshake can correct the cluster's.
+  if (chain_is_sound == 0 && self->clock_ && has_only_wrong_date(*store, self->clock_())) {
+    X509_STORE_CTX_set_error(store, X509_V_OK);
+    return 1;
+  }
+  if (chain_is_sound == 0 || X509_STORE_CTX_get_error_depth(store) > 0) return chain_is_sound;
   const auto peer = holder_of(*X509_STORE_CTX_get_current_cert(store));
   if (!peer || (SSL_is_server(session) == 0 && peer->role != Role::kNode)) {
     X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);

@@ -19,6 +19,8 @@ class TlsContext {
     is_revoked_ = std::move(is_revoked);
   }
 
+  void judge_dates_by(std::function<Timestamp()> clock) { clock_ = std::move(clock); }
+
   const Identity& identity() const { return identity_; }
   bool is_revoked(const Identity& peer) const { return is_revoked_ && is_revoked_(peer); }
 
@@ -34,6 +36,7 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> context_;
   Identity identity_;
   std::function<bool(const Identity&)> is_revoked_;
+  std::function<Timestamp()> clock_;
 };
 
 }  // namespace varve

@@ -124,6 +124,10 @@ void TlsNetwork::refuse_revoked(std::function<bool(const Identity&)> is_revoked)
   context_->refuse_revoked(std::move(is_revoked));
 }
 
+void TlsNetwork::judge_dates_by(std::function<Timestamp()> clock) {
+  context_->judge_dates_by(std::move(clock));
+}
+
 Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address, Promise<> reached) {
   const auto context = context_;
   auto [number, socket] = co_await reach(address);

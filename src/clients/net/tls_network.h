@@ -29,6 +29,9 @@ class TlsNetwork : public Network {
   // so it must be quick. A revoked peer is refused, and its open connections break.
   void refuse_revoked(std::function<bool(const Identity&)> is_revoked);
 
+  // Handshakes also take a certificate whose dates are right by `clock`, unless that is empty.
+  void judge_dates_by(std::function<Timestamp()> clock);
+
   // What our own certificate says.
   const Identity& identity() const;
 

@@ -11,26 +11,49 @@ constexpr size_t kMostIds = 100'000;
 
 Error unchangeable() { return {ErrorCode::kDenied, "the bucket's past can only be read"}; }
 
+bool is_candidate(const ObjectVersion& version, Timestamp time) {
+  return !version.is_marker && version.written <= time;
+}
+
 }  // namespace
 
-Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
+Task<KeyHistory> history_of(VersionedStore& store, std::string key, Urgency urgency) {
+  KeyHistory found{key};
+  co_await store.list_versions(key, urgency, [&](std::vector<KeyHistory> histories) -> Task<> {
+    for (KeyHistory& history : histories) {
+      if (history.key == key) found = std::move(history);
+    }
+    co_return;
+  });
+  co_return found;
+}
+
+Task<const ObjectVersion*> find_authentic(VersionedStore& store, const KeyHistory& history, Timestamp time,
                                           const Authenticator& authenticate) {
-  const auto is_candidate = [&](const ObjectVersion& each) {
-    return !each.is_marker && each.written <= time;
-  };
-  const ObjectVersion* by_date = history.at(time);
-  if (by_date == nullptr || !authenticate || std::ranges::count_if(history.versions, is_candidate) == 1)
-    co_return by_date;
   const ObjectVersion* fullest = nullptr;
   for (const ObjectVersion& version : history.versions) {
-    if (!is_candidate(version) || (fullest != nullptr && version.size <= fullest->size)) continue;
+    if (!is_candidate(version, time) || (fullest != nullptr && version.size <= fullest->size)) continue;
     const auto content = co_await store.read({history.key, version.id}, {}, Urgency::kData);
     if (!content) continue;
     const Authenticity verdict = co_await authenticate(history.key, *content);
     if (verdict == Authenticity::kOurs) co_return &version;
     if (verdict == Authenticity::kOursButMayBePartial) fullest = &version;
   }
-  co_return fullest != nullptr ? fullest : by_date;
+  co_return fullest;
+}
+
+Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
+                                          const Authenticator& authenticate) {
+  const ObjectVersion* by_date = history.at(time);
+  const auto candidates =
+      std::ranges::count_if(history.versions, [&](const auto& each) { return is_candidate(each, time); });
+  if (by_date == nullptr || !authenticate || candidates == 1) co_return by_date;
+  const ObjectVersion* authentic = co_await find_authentic(store, history, time, authenticate);
+  co_return authentic != nullptr ? authentic : by_date;
+}
+
+Task<const ObjectVersion*> PastStore::choose(const KeyHistory& history) {
+  return choose_version(store_, history, time_, authenticate_);
 }
 
 Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urgency urgency) {
@@ -38,17 +61,11 @@ Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urg
   if (const auto known = ids_.find(key); known != ids_.end()) {
     id = known->second;
   } else {
-    KeyHistory found;
-    co_await store_.list_versions(key, urgency, [&](std::vector<KeyHistory> histories) -> Task<> {
-      for (KeyHistory& history : histories) {
-        if (history.key == key) found = std::move(history);
-      }
-      co_return;
-    });
+    KeyHistory found = co_await history_of(store_, key, urgency);
     if (found.versions.empty()) {
       if (const auto shown = co_await store_.find_unlisted(key)) found.versions = {*shown};
     }
-    const ObjectVersion* version = co_await choose_version(store_, found, time_, authenticate_);
+    const ObjectVersion* version = co_await choose(found);
     if (version == nullptr) co_return std::nullopt;
     id = version->id;
     if (ids_.size() >= kMostIds) ids_.clear();

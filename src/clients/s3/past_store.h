@@ -11,6 +11,13 @@ namespace varve {
 enum class Authenticity : uint8_t { kForged, kOursButMayBePartial, kOurs };
 using Authenticator = std::function<Task<Authenticity>(std::string key, Bytes content)>;
 
+// Its versions are empty if the store knows of none.
+Task<KeyHistory> history_of(VersionedStore& store, std::string key, Urgency urgency);
+
+// The best of the versions up to `time` that authenticate, whatever markers lie among them. It reads them.
+Task<const ObjectVersion*> find_authentic(VersionedStore& store, const KeyHistory& history, Timestamp time,
+                                          const Authenticator& authenticate);
+
 // As KeyHistory::at(). But a writer can choose a version's date on some stores, so where several are that
 // old, it reads them, and prefers one that authenticates.
 Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
@@ -30,6 +37,9 @@ class PastStore : public ObjectStore {
   // These throw kDenied.
   Task<> put(std::string key, Chain content, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override;
+
+ protected:
+  virtual Task<const ObjectVersion*> choose(const KeyHistory& history);
 
  private:
   Task<std::optional<Bytes>> read(std::string key, ObjectPart part, Urgency urgency);

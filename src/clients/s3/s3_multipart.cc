@@ -70,9 +70,34 @@ Bytes list_of_one_part(const std::string& etag) {
 
 }  // namespace
 
+// The store's date is known to half a second, and a signature's is rounded down.
+Task<bool> S3Store::Session::put_expiring(std::string key, Bytes content) {
+  for (const Duration life : {3s, 15s}) {
+    const Instant ends = now() + life;
+    bool is_stored = false;
+    try {
+      co_await call(
+          {.method = "PUT",
+           .key = key,
+           .body = {content},
+           .expected_errors = {"RequestTimeTooSkewed"},
+           .is_new_version = true,
+           .expires = (last_date_ ? last_date_->time + (now() - last_date_->at) : time()) + life,
+           .answer = S3Call::Answer::kStored,
+           .accept = [&](const HttpResponse&, const std::string& error) { is_stored = error.empty(); }});
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kUnavailable) throw;
+    }
+    if (!is_stored) continue;
+    co_await sleep_until(ends + 1s);
+    co_return true;
+  }
+  co_return false;
+}
+
 // The store draws the upload's id, and the request that makes the object names it. Another disk does not know
 // that id, and draws a new one if it is given the first request too. A store that has no such uploads draws
-// nothing, and gets a plain one.
+// nothing. It gets a plain one that expires within seconds, and so cannot be delivered again either.
 Task<> S3Store::put_once(std::string key, Bytes content) {
   const std::string full_key = session_->prefix() + key;
   std::string id;
@@ -84,8 +109,11 @@ Task<> S3Store::put_once(std::string key, Bytes content) {
   };
   co_await session_->call(std::move(creation));
   if (id.empty()) {
-    spdlog::warn("the store has no multipart uploads, so a repeated request could put {} in an empty bucket",
-                 key);
+    if (co_await session_->put_expiring(full_key, content)) co_return;
+    spdlog::warn(
+        "the store has no multipart uploads and takes no request that is about to expire, so a repeated "
+        "request could put {} in an empty bucket",
+        key);
     co_return co_await ObjectStore::put_once(std::move(key), std::move(content));
   }
 

@@ -13,6 +13,7 @@
 namespace varve {
 namespace {
 
+constexpr Duration kSignatureLasts = 15min;
 constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
@@ -157,10 +158,11 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
   request.headers["host"] = host_;
   if (!keys.session_token.empty()) request.headers["x-amz-security-token"] = keys.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.
-  const Timestamp signed_at = time();
+  const Timestamp signed_at = call.expires ? *call.expires - kSignatureLasts : time();
   if (call.is_new_version && options_.lock > 0s) {
     request.headers["x-amz-object-lock-mode"] = lock_mode(false);
-    request.headers["x-amz-object-lock-retain-until-date"] = lock_date(signed_at + options_.lock);
+    request.headers["x-amz-object-lock-retain-until-date"] =
+        lock_date(call.expires.value_or(signed_at) + options_.lock);
   }
   sign(request.headers, call.method, path, query, {keys.access_key, keys.secret_key, options_.region},
        signed_at);
@@ -275,6 +277,7 @@ Task<> S3Store::Session::call(S3Call call) {
     ++requests_;
     const Instant began = now();
     const HttpResponse response = co_await send(call, stalls);
+    if (response.header("server").starts_with("SeaweedFS")) is_seaweedfs_ = true;
     std::exception_ptr failure;
     try {
       judge(call, response);

@@ -27,6 +27,9 @@ struct S3Call {
   std::vector<std::string> expected_errors;  // The error codes that count as answers.
   bool is_new_version = false;               // It gets the lock of S3Options.
 
+  // If set, it is signed so long ago that the store takes it only until then, by the store's clock.
+  std::optional<Timestamp> expires;
+
   Answer answer = Answer::kDocument;
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
   std::function<void(const HttpResponse&, const std::string& error)> accept;
@@ -49,6 +52,9 @@ class S3Store::Session {
   Task<> call(S3Call call);
   // As call(), for an object's content. Throws ObjectRefused for a failure that is that object's own.
   Task<> read(S3Call call);
+  // Stores an object by a request that has expired when this returns. False if the store takes no such
+  // request.
+  Task<bool> put_expiring(std::string key, Bytes content);
   // The store has sent bytes of this object, so it can later show whether the store sends any.
   void note_sent(const std::string& key);
 
@@ -62,6 +68,7 @@ class S3Store::Session {
   Duration lock_period() const { return options_.lock; }
   Timestamp time() const { return runtime().wall_time() + clock_error_; }
   const std::optional<StoreDate>& last_date() const { return last_date_; }
+  bool is_seaweedfs() const { return is_seaweedfs_; }
   HttpClient& http() { return http_; }
   StoreTraffic traffic() const;
 
@@ -95,6 +102,7 @@ class S3Store::Session {
   std::map<std::string, Instant> refused_;  // Keys that are not worth a call's whole patience.
   std::vector<std::string> witnesses_;      // See note_sent().
   bool has_met_bucket_ = false;
+  bool is_seaweedfs_ = false;
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
   std::array<Semaphore, 3> lanes_{Semaphore(480), Semaphore(480), Semaphore(32)};

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/util/units.h"
 #include "clients/s3/s3_session.h"
@@ -18,6 +19,18 @@ constexpr Duration kDay = 24h;
 constexpr Duration kProbeLocksEvery = 1h;
 
 std::string new_probe() { return fmt::format("doctor/{:016x}", runtime().random()); }
+
+// SeaweedFS dates a version anew whenever its lock is set, or a later one takes its place. But its id begins
+// with the nanosecond of its writing, which newer releases count down from the largest number.
+Timestamp date_on_seaweedfs(std::string_view id, Timestamp stated) {
+  constexpr size_t kDigits = 16;
+  const std::string_view digits = id.substr(0, kDigits);
+  int64_t count = 0;
+  if (id.size() != 2 * kDigits ||
+      std::from_chars(digits.begin(), digits.end(), count, 16).ptr != digits.end() || count <= 0)
+    return stated;
+  return Timestamp(Duration(std::min(count, INT64_MAX - count)));
+}
 
 }  // namespace
 
@@ -39,9 +52,11 @@ Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories
       const std::string key = entry.child_value("Key");
       if ((kind != "Version" && kind != "DeleteMarker") || !key.starts_with(session_->prefix())) continue;
       std::vector<ObjectVersion>& versions = open[key.substr(session_->prefix().size())];
+      ObjectVersion version{entry.child_value("VersionId"), parse_time(entry.child_value("LastModified")),
+                            entry.child("Size").text().as_ullong(), kind == "DeleteMarker"};
+      if (session_->is_seaweedfs()) version.written = date_on_seaweedfs(version.id, version.written);
       versions.insert(entry.child("IsLatest").text().as_bool() ? versions.begin() : versions.end(),
-                      {entry.child_value("VersionId"), parse_time(entry.child_value("LastModified")),
-                       entry.child("Size").text().as_ullong(), kind == "DeleteMarker"});
+                      std::move(version));
     }
     close(page.child("IsTruncated").text().as_bool() ? 1 : 0);
   };
@@ -65,6 +80,7 @@ Task<std::optional<ObjectVersion>> S3Store::find_unlisted(std::string key) {
     const time_t date = curl_getdate(response.header("last-modified").c_str(), nullptr);
     shown = {response.header("x-amz-version-id"),
              date > 0 && date < UINT32_MAX ? Timestamp(std::chrono::seconds(date)) : time()};
+    if (session_->is_seaweedfs()) shown->written = date_on_seaweedfs(shown->id, shown->written);
   };
   co_await session_->call(call);
   call.headers.clear();

@@ -34,13 +34,7 @@ void link_disk(const fs::path& folder, const std::string& volume, const fs::path
   if (image == link) return;
   if (image && image->native().starts_with((folder / volume).native() + ".at-")) {
     if (!newest.find_volume(volume)) return;
-    if (newest.retired.contains(volume) || fs::exists(fs::symlink_status(link, error))) {
-      spdlog::warn(
-          "{0}/{1} is not kept on {2}, which is the retired image {3}. To use that disk again, remove both "
-          "{3} and {4}",
-          group, volume, disk.string(), image->string(), link.string());
-      return;
-    }
+    if (newest.retired.contains(volume) || fs::exists(fs::symlink_status(link, error))) return;
     fs::rename(*image, link, error);  // The standby only went to a point from before the volume.
     if (error) throw Error(ErrorCode::kFailed, "cannot rename {}: {}", image->string(), error.message());
     return;
@@ -56,6 +50,20 @@ void link_disk(const fs::path& folder, const std::string& volume, const fs::path
   if (error)
     throw Error(ErrorCode::kFailed, "cannot link {} to {}: {}", link.string(), disk.string(),
                 error.message());
+}
+
+bool warn_if_displaced(const fs::path& folder, const std::string& volume, const fs::path& disk) {
+  const fs::path link = folder / image_name(volume);
+  std::error_code error;
+  if (!fs::exists(fs::symlink_status(link, error)) || fs::read_symlink(link, error) == disk) return false;
+  const std::optional<fs::path> image = find_image_of(disk, folder.parent_path());
+  if (!image || image->extension() != kRetiredEnding) return false;
+  spdlog::warn(
+      "{0}/{1} is not kept on {2}, which is the retired image {3}. To use that disk again, stop the standby, "
+      "and remove both "
+      "{3} and {4}",
+      folder.filename().string(), volume, disk.string(), image->string(), link.string());
+  return true;
 }
 
 }  // namespace varve::standby

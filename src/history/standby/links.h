@@ -12,4 +12,8 @@ namespace varve::standby {
 void link_disk(const std::filesystem::path& folder, const std::string& volume,
                const std::filesystem::path& disk, const GroupState& newest);
 
+// Warns, and returns true, if the volume has got a file since `disk` holds a retired one of its name.
+bool warn_if_displaced(const std::filesystem::path& folder, const std::string& volume,
+                       const std::filesystem::path& disk);
+
 }  // namespace varve::standby

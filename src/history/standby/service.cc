@@ -175,12 +175,14 @@ class Service::Follower {
 
   // The disks may be the only copy of their moment, so nothing but an operator takes them back, or the
   // finding that it is not exact.
-  Task<Timestamp> no_earlier_than_held(Timestamp time, const Catalogue& catalogue) const {
+  Task<Timestamp> no_earlier_than_held(Timestamp time, Source& source, const Catalogue& catalogue) const {
     const std::optional<Held> held = note_->held;
     if (options_.at || !held || time >= held->time || is_lost(*held, catalogue.state)) co_return time;
     const std::optional<Timestamp> exact = point_at_or_before(held->time, exact_view(catalogue.state), {});
     const Retention kept = co_await load_retention(service_.bucket_, catalogue.timeline);
     if (exact && kept.keeps(*exact) && kept.keeps(held->time)) co_return *exact;
+    // A dead host's `latest` is dated when it was last heard, which can be before the date of the same bytes.
+    if (is_moment_of(*co_await Moment::open(source, {time}), *held)) co_return time;
     throw Error(
         ErrorCode::kNotRetained,
         "its disks stay at {}, which has expired in the bucket, since no later point is due yet. Check the "
@@ -199,7 +201,7 @@ class Service::Follower {
     co_await open();
     if (!takes_back_) {
       co_await require_successor(*archive, *catalogue);
-      time = co_await no_earlier_than_held(time, *catalogue);
+      time = co_await no_earlier_than_held(time, points.source(), *catalogue);
     }
     co_await go_to(points, *catalogue, time);
     if (!co_await reread(points.source())) co_await go_to(points, *catalogue, time);
@@ -223,11 +225,13 @@ class Service::Follower {
     if (before) held.verified = before->verified;
     if (!is_once_ && held.warnings.size() > (before ? before->warnings.size() : 0))
       spdlog::warn("{}", fmt::join(held.warnings, ". "));
+    // The adopter's history may lack a later date, as it may a later write.
+    if (before && !options_.at && (held.position > before->position || held.time > before->time))
+      co_await require_not_fenced(catalogue);
     if (is_sound && before->position == held.position && before->volumes == held.volumes) {
       note_->held = held;
       co_await save_note(*folder_, *note_);
     } else {
-      if (before && !options_.at && held.position > before->position) co_await require_not_fenced(catalogue);
       co_await finally(step(*target, held), end_step());
     }
     status_.held = note_->held;

@@ -16,7 +16,8 @@ constexpr size_t kMostMomentsInCopy = 16;
 constexpr Duration kProgressEvery = 30s;
 
 bool is_gone(const Error& error) {
-  return error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged;
+  return error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged ||
+         error.code() == ErrorCode::kInGap;
 }
 
 bool has_volume(const Shapes& volumes, VolumeId id, const std::string& name) {
@@ -80,7 +81,7 @@ class Step {
     co_await write_redo();
     if (redo_->length() > 0) co_await redo_file_->sync();
     co_await check_devices();
-    if (!saving_.empty()) co_await save_old_bytes();
+    if (!saved_from_.empty()) co_await save_old_bytes();
     for (const auto& [id, volume] : volumes_) {
       if (!blank_.contains(id) && !in_place_.contains(id) && co_await disks_[id]->stamp() != found_[id])
         throw Error(ErrorCode::kExists, "{} has changed meanwhile", folder_.path_of(image_name(volume.name)));
@@ -144,6 +145,7 @@ class Step {
       if (is_base_lost_) base_ = nullptr;
     } catch (const Error& error) {
       if (!is_gone(error)) throw;
+      is_base_lost_ = error.code() == ErrorCode::kInGap;
       spdlog::info("{}: the disks are compared, since their moment is gone: {}", group(), error.what());
     }
   }
@@ -215,7 +217,7 @@ class Step {
     } else {
       spdlog::info("{}: comparing {}, which holds data already", group(), folder_.path_of(image));
       compared_[id] = &disk;
-      saving_.emplace_back(folder_, id, volume, disk);
+      saved_from_[id] = 0;
       co_return;
     }
     if (is_new) renames_[partial] = image;
@@ -234,14 +236,21 @@ class Step {
     } else {
       co_await become_long();
       compared_[id] = &disk;
+      save_if_shared(id);
     }
     if (consent_.drops_differences) co_return;
     const uint64_t old_size = note_.held.value().volumes.at(id).size;
     if (is_base_lost_ || (!base_ && found_[id] != left)) {
-      saving_.emplace_back(folder_, id, volume, disk);
+      saved_from_[id] = 0;
     } else if (disk.is_device() && old_size < volume.size) {
-      saving_.emplace_back(folder_, id, volume, disk, old_size);
+      saved_from_.try_emplace(id, old_size);
     }
+  }
+
+  // For a disk that cannot be checked against its moment. Only that shows another machine's writes to a
+  // device.
+  void save_if_shared(VolumeId id) {
+    if (disks_[id]->is_device() && !consent_.drops_differences) saved_from_[id] = 0;
   }
 
   // Whether the disk has only what a first copy left on it. False if that is unknown. It may have become
@@ -259,7 +268,7 @@ class Step {
       for (const Timestamp time : copy.moments)
         moments.push_back(co_await Moment::open(target_.source(), {time}));
     } catch (const Error& error) {
-      if (!is_gone(error) && error.code() != ErrorCode::kInGap) throw;
+      if (!is_gone(error)) throw;
       moments.clear();
     }
     const auto has_it = [&](const auto& moment) { return has_volume(moment->volumes(), id, name); };
@@ -318,7 +327,8 @@ class Step {
       if (co_await holds(*disks_[id], *base_, std::move(parts), folder_.state(), limits_)) co_return;
     } catch (const Error& error) {
       if (!is_gone(error)) throw;
-      following_.erase(id);  // As for a moment that had expired before the step, nothing is left to go by.
+      following_.erase(id);
+      save_if_shared(id);
       co_return;
     }
     co_await leave_alone(volume.name,
@@ -416,7 +426,10 @@ class Step {
       spdlog::info("{}: the disks are compared, since the changes cannot be listed: {}", group(),
                    error.what());
     }
-    for (const VolumeId id : std::exchange(following_, {})) compared_[id] = disks_[id].get();
+    for (const VolumeId id : std::exchange(following_, {})) {
+      compared_[id] = disks_[id].get();
+      save_if_shared(id);
+    }
     co_await become_long();
     co_await drop_redo();
     co_await begin_redo();
@@ -445,7 +458,8 @@ class Step {
   }
 
   Task<> save_old_bytes() {
-    for (SavedBytes& saved : saving_) co_await saved.begin();
+    for (const auto& [id, from] : saved_from_)
+      co_await saving_.emplace_back(folder_, id, volumes_.at(id), *disks_[id], from).begin();
     co_await redo_->for_each(volumes_, [this](const RedoBatch& batch) -> Task<> {
       for (SavedBytes& saved : saving_) co_await saved.add(batch);
     });
@@ -492,6 +506,7 @@ class Step {
   std::map<VolumeId, DiskStamp> found_;
   std::set<VolumeId> as_left_;  // They hold the note's moment.
   std::map<VolumeId, UnfinishedCopy> copies_;
+  std::map<VolumeId, uint64_t> saved_from_;  // History has what lies before that offset.
   std::list<SavedBytes> saving_;
   std::map<std::string, std::string> renames_;
   // The same position may be reached twice.

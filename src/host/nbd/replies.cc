@@ -42,8 +42,7 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
   const auto chunk = [&](uint16_t kind, size_t length) {
     put(kStructuredReplyMagic, kLastChunk, kind, request.cookie, static_cast<uint32_t>(length));
   };
-  const bool returns_data = request.command == Command::kRead || request.command == Command::kBlockStatus;
-  if (!returns_data || !are_structured_) {
+  if (!is_structured(request.command)) {
     put(kSimpleReplyMagic, status, request.cookie);
   } else if (status != Status::kOk) {
     constexpr uint16_t kMessageLength = 0;
@@ -64,9 +63,12 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
   --owed_;
 }
 
-bool Replies::send_byte_early() {
-  if (sent_early_ >= kMostEarlyBytes) return false;
-  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic, Status::kOk).substr(sent_early_++, 1))});
+bool Replies::send_byte_early(Command next) {
+  const std::string certain = is_structured(next)
+                                  ? pack_fields(kStructuredReplyMagic, kLastChunk)
+                                  : pack_fields(kSimpleReplyMagic, Status::kOk).substr(0, kMostEarlyBytes);
+  if (sent_early_ >= certain.size()) return false;
+  wire_->queue({.body = Bytes(certain.substr(sent_early_++, 1))});
   send_answers();
   return true;
 }

@@ -43,13 +43,16 @@ class Replies : public Writer {
   bool is_change_owed() const { return changes_owed_ > 0; }
   Task<> wait_until_none_is_owed();
 
-  // While none is owed: sends a byte of the next reply, if one is left that is certain. Those are the magic
-  // number, and the zeros that any status begins with. That reply must be to a change.
+  // While none is owed: sends a byte of the reply to `next`, if one is left that is certain. Those are the
+  // magic number, and the zeros that any status begins with, or the flags of a structured reply.
   static constexpr size_t kMostEarlyBytes = sizeof kSimpleReplyMagic + sizeof(Status) - 1;
-  bool send_byte_early();
+  bool send_byte_early(Command next);
   uint8_t sent_early() const { return sent_early_; }
 
  private:
+  bool is_structured(Command command) const {
+    return are_structured_ && (command == Command::kRead || command == Command::kBlockStatus);
+  }
   void queue(const Request& request, Status status, Wire::Reply reply);
 
   const std::shared_ptr<Wire> wire_;

@@ -10,15 +10,10 @@ namespace {
 // need no proof beyond what their replies give.
 constexpr Duration kQuickestTakeover = 100ms;
 
-// A waiting change gets a byte of its reply once so many clients have come after it, which shows whether its
+// A waiting request gets a byte of its reply once so many clients have come after it, which shows whether its
 // TCP socket is closed. The rest of the early bytes are kept for confirm().
 constexpr std::array<size_t, 3> kFollowersForProbe{4, 32, 128};
 constexpr size_t kBytesOfProof = Replies::kMostEarlyBytes - kFollowersForProbe.size();
-
-// A read's reply has no byte that is certain, so over TCP a reader that has stopped sending looks like one
-// that has closed. It is dropped only from a crowd in a stall.
-constexpr Duration kPatienceWithSilent = 2s;
-constexpr size_t kFewSeats = 4;
 
 // Neither an acknowledgement nor another client's reply wakes the loop, so it looks, less and less often.
 Task<> poll_until(std::function<bool()> is_so) {
@@ -44,20 +39,13 @@ Task<> Roster::Seat::wait_for_leavers(Command first) {
     const bool must_wait = std::any_of(roster_.seats_.begin(), place_,
                                        [&](const Seat* older) { return older->may_have_left(came_at_); });
     if (!must_wait) return true;
-    if (is_doubted() && has_given_up(first)) throw Error(ErrorCode::kUnavailable, "the client has given up");
+    if (is_doubted() && wire_.peer() == Wire::Peer::kGone)
+      throw Error(ErrorCode::kUnavailable, "the client has given up");
     const size_t probes = replies_.sent_early();
-    if (probes < kFollowersForProbe.size() && followers_ >= kFollowersForProbe.at(probes) &&
-        changes_content(first) && wire_.is_tcp())
-      replies_.send_byte_early();
+    if (probes < kFollowersForProbe.size() && followers_ >= kFollowersForProbe.at(probes) && wire_.is_tcp())
+      replies_.send_byte_early(first);
     return false;
   });
-}
-
-bool Roster::Seat::has_given_up(Command first) const {
-  const Wire::Peer peer = wire_.peer();
-  if (peer != Wire::Peer::kSilent) return peer == Wire::Peer::kGone;
-  if (changes_content(first) || !wire_.is_tcp()) return false;
-  return roster_.seats_.size() > kFewSeats && now() > came_at_ + kPatienceWithSilent;
 }
 
 // Over TCP a dead client may look open. One that lives shows so before its next change, which ends the wait.
@@ -108,7 +96,7 @@ Task<> Roster::Seat::confirm() {
   const size_t last = replies_.sent_early() + kBytesOfProof;
   for (bool has_sent = true; has_sent;) {
     const Instant sent_at = now();
-    has_sent = replies_.sent_early() < last && replies_.send_byte_early();
+    has_sent = replies_.sent_early() < last && replies_.send_byte_early(Command::kWrite);
     co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
     require_peer();
     alive_at_ = sent_at;

@@ -37,7 +37,6 @@ class Roster {
 
    private:
     bool may_have_left(Instant time) const;  // By then, with a request that is still in progress.
-    bool has_given_up(Command first) const;
     Wire::Peer require_peer() const;
     void hear_acknowledgements();
     bool has_outlived_others() const;

@@ -74,7 +74,7 @@ class Handover {
       require_no_objection();
       require_spare_descriptors();
     } catch (const Error& error) {
-      bequest.refusal = error.code() == ErrorCode::kUnavailable ? std::string(awaited_) : error.what();
+      bequest.refusal = error.code() == ErrorCode::kUnavailable ? awaited_ : error.what();
     }
     if (!bequest.refusal.empty()) {
       station_.server->resume();
@@ -130,6 +130,11 @@ class Handover {
       while (station_.volumes->is_busy()) {
         while (station_.volumes->is_busy()) co_await sleep_for(50ms);
         co_await sleep_for(kTimeToReport);
+      }
+      // A fill's writes are no client's, so only the stop would find one that hangs.
+      for (const auto& [name, primary] : station_.primaries) {
+        awaited_ = fmt::format("a write to the primary of {} hangs", name);
+        co_await with_timeout(kStopLimit, "", primary->wait_for_present_edits());
       }
       awaited_ = "a primary takes too long to sync";
       co_await station_.volumes->require_state_directory();
@@ -220,7 +225,7 @@ class Handover {
   Station& station_;
   LocalLink& link_;
   const Wish& wish_;
-  std::string_view awaited_;
+  std::string awaited_;
   splitter::Splitter::Served served_;
 };
 

@@ -1,9 +1,13 @@
 #include "host/service/moved_primary.h"
 
 #include "host/splitter/lineage.h"
+#include "host/splitter/note_file.h"
+#include "host/splitter/origin_start.h"
 
 namespace varve::service {
 namespace {
+
+constexpr Duration kClusterPatience = 10s;
 
 // The state directory is still the other splitter's, and says nothing of this disk.
 class NoState : public Disk {
@@ -21,22 +25,43 @@ class NoState : public Disk {
 
 }  // namespace
 
-Task<> judge_moved_primary(Station& station, std::string name, std::shared_ptr<Descriptor> file) {
-  constexpr Duration kClusterPatience = 10s;
+Task<WriteId> judge_moved_primary(Station& station, std::string name, std::shared_ptr<Descriptor> file) {
   const splitter::SplitterOptions& options = station.options.splitter;
   const auto volume = splitter::VolumeName::parse(name);
-  if (splitter::claim_for(options.claims, volume)) co_return;
+  std::optional<splitter::Claim> claim = splitter::claim_for(options.claims, volume);
+  if (claim && splitter::read_note(station.options.state, volume).find_claim(claim->sum)) claim.reset();
   const auto primary = splitter::open_primary(file);
   NoState state;
   splitter::Host host{state, station.cluster, splitter::CopyThrottle(0, 0, 1), 1, options.supersedes_until};
+  for (const auto& [each, path] : station.options.paths)
+    host.named.push_back(splitter::VolumeName::parse(each));
+  if (claim) host.claims = options.claims;
+  host.checked_first = options.checked_first;
+  host.accepts_unproven = options.accepts_unproven;
   splitter::Replica replica(host, volume, *primary);
   try {
     const VolumeView view = co_await station.cluster.call_leader(
         volume.group, DescribeVolumeRequest{.volume = volume.volume}, kClusterPatience);
-    co_await splitter::Lineage(replica).claim(view, false, kClusterPatience);
+    if (!claim) {
+      co_await splitter::Lineage(replica).claim(view, false, kClusterPatience);
+    } else if (!options.fills) {
+      co_await splitter::rehearse_check(replica, view, *claim, kClusterPatience);
+    } else if (!options.older_fills.contains(name)) {
+      co_await splitter::rehearse_fill(replica, view, *claim, kClusterPatience);
+    }
+    co_return view.state.last_change();
   } catch (const Error& error) {
     throw Error(error.code(), "cannot protect {}: {}", name, error.what());
   }
+}
+
+Task<> require_unwritten(Station& station, std::string name, WriteId last_change) {
+  const auto [group, volume] = splitter::VolumeName::parse(name);
+  const VolumeView view =
+      co_await station.cluster.call_leader(group, DescribeVolumeRequest{.volume = volume}, kClusterPatience);
+  if (view.state.last_change() != last_change)
+    throw Error(ErrorCode::kFailed, "{} was written while its new disk was judged: stop its clients first",
+                name);
 }
 
 }  // namespace varve::service

@@ -6,8 +6,11 @@
 
 namespace varve::service {
 
-// Throws what a start on that disk would, and changes nothing. It may read all of the disk. One that `--from`
-// speaks of passes, since that is checked while it is served.
-Task<> judge_moved_primary(Station& station, std::string name, std::shared_ptr<Descriptor> file);
+// Throws what a start on that disk would, and changes nothing. It may read all of the disk. Returns the
+// volume's last change.
+Task<WriteId> judge_moved_primary(Station& station, std::string name, std::shared_ptr<Descriptor> file);
+
+// Throws kFailed if a later one has voided that verdict.
+Task<> require_unwritten(Station& station, std::string name, WriteId last_change);
 
 }  // namespace varve::service

@@ -12,6 +12,8 @@
 #include <fstream>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <sstream>
 
 #include "base/util/error.h"
@@ -54,6 +56,17 @@ HeldProcess hold_member(pid_t id, const std::vector<pid_t>& family) {
   const HeldProcess held(id);
   const std::optional<Process> process = look_up(id);
   return process && std::ranges::count(family, process->parent) > 0 ? held : HeldProcess();
+}
+
+// The members that are outside the session, and their ancestors.
+std::set<pid_t> find_spared(const std::map<pid_t, Process>& members, pid_t session) {
+  std::set<pid_t> spared;
+  for (const auto& [id, member] : members) {
+    if (member.session == session) continue;
+    for (pid_t next = id; members.contains(next) && spared.insert(next).second;)
+      next = members.at(next).parent;
+  }
+  return spared;
 }
 
 // It shares the memory of a process with other threads, so it makes only system calls. Signals are blocked.
@@ -113,21 +126,31 @@ bool kill_family(const HeldProcess& leader, bool spares_other_sessions) {
   std::multimap<pid_t, Process> children;
   for (Process& process : living_processes()) children.emplace(process.parent, std::move(process));
   if (leader.has_ended()) return true;  // Any children under its id are another's.
-  bool any_lives = false;
   // Parents go first, so that none goes on to its next step.
   std::vector<pid_t> family{leader.id()};
+  std::map<pid_t, Process> members;
   for (size_t next = 0; next < family.size(); ++next) {
     for (auto [child, end] = children.equal_range(family[next]); child != end; ++child) {
-      const Process& member = child->second;
-      family.push_back(member.id);
-      const bool is_in_session = member.session == leader.id();
-      if (!is_in_session && spares_other_sessions) continue;
-      // Another user's command is waited for. Its daemon is not, since only the thaw may be able to end it.
-      any_lives |= hold_member(member.id, family).signal(SIGKILL) || is_in_session;
+      family.push_back(child->second.id);
+      members[child->second.id] = child->second;
     }
   }
-  if (!any_lives) leader.signal(SIGKILL);
-  return !any_lives;
+  const std::set<pid_t> spared =
+      spares_other_sessions ? find_spared(members, leader.id()) : std::set<pid_t>();
+  bool any_lives = false;
+  bool any_waits = false;
+  for (const pid_t id : std::span(family).subspan(1)) {
+    const bool is_in_session = members.at(id).session == leader.id();
+    if (spared.contains(id)) {
+      any_waits |= is_in_session;
+    } else {
+      // Another user's command is waited for. Its daemon is not, since only the thaw may be able to end it.
+      any_lives |= hold_member(id, family).signal(SIGKILL) || is_in_session;
+    }
+  }
+  if (any_lives && !any_waits) return false;  // A shell that is spared may begin new steps for ever.
+  leader.signal(spares_other_sessions ? SIGCONT : SIGKILL);
+  return true;
 }
 
 }  // namespace varve::service

@@ -20,6 +20,9 @@ std::vector<HeldProcess> find_families(const std::string& word);
 
 // Kills the leader's descendants, and the leader once none lives. Returns whether it has come to that: a
 // process that waits inside the kernel ends only after its call has, and that call may still take effect.
+//
+// With `spares_other_sessions`, the processes that wait for those are spared too, and the leader is left to
+// end with its command. So it lives for as long as a step under `su -c` does, but not as a daemon.
 bool kill_family(const HeldProcess& leader, bool spares_other_sessions);
 
 }  // namespace varve::service

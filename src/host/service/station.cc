@@ -77,7 +77,7 @@ void Station::report_to_upgrade() {
 void Station::make_volumes() {
   splitter::SplitterOptions settings = options.splitter;
   settings.inherited = inherited;
-  settings.boot_marks = splitter::marks_in_kernel();
+  settings.boot_marks = splitter::marks_in_kernel(options.state);
   for (const auto& [name, primary] : primaries)
     settings.volumes.push_back({splitter::VolumeName::parse(name), primary.get()});
   volumes.emplace(*state, cluster, settings);

@@ -199,7 +199,8 @@ class Takeover {
     }
     link_.reset();
     for (; !moved.empty(); moved.erase(moved.begin()))
-      co_await judge_moved_primary(station_, moved.begin()->first, moved.begin()->second);
+      judged_[moved.begin()->first] =
+          co_await judge_moved_primary(station_, moved.begin()->first, moved.begin()->second);
     wish_ = {};
     connections_ = {};
     files_.clear();
@@ -317,6 +318,7 @@ class Takeover {
     }
     co_await station_.reopen(std::move(connections_));
     if (!must_start_first) co_return;
+    for (const auto& [name, last_change] : judged_) co_await require_unwritten(station_, name, last_change);
     std::set<std::string> awaited = wish_.kept;
     std::erase_if(awaited, [&](const std::string& name) { return !bequest.served.contains(name); });
     co_await station_.volumes->wait_until_served(std::move(awaited));
@@ -341,6 +343,7 @@ class Takeover {
   Wish wish_;
   nbd::Connections connections_;
   std::map<std::string, std::shared_ptr<Descriptor>> files_;
+  std::map<std::string, WriteId> judged_;  // The volumes that get another disk.
   std::optional<Bequest> bequest_;
   OpenFiles sockets_;
 };

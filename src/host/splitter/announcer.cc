@@ -52,8 +52,14 @@ void Announcer::note_certificate(std::string id) {
 Task<> Announcer::announce(Duration patience) {
   const uint64_t changes = changes_;
   try {
-    co_await cluster_.call_any(AnnounceHostRequest{announcement_, certificate_}, patience);
-    delivered_ = changes;
+    for (const Instant deadline = now() + patience; now() < deadline;) {
+      const AnnounceHostRequest request{announcement_, certificate_, revision_};
+      const AnnounceHostReply reply = co_await cluster_.call_any(request, deadline - now());
+      revision_ = reply.revision;
+      if (!reply.is_recorded) continue;
+      delivered_ = changes;
+      co_return;
+    }
   } catch (const Error& error) {
     spdlog::debug("announcing this host: {}", error.what());
   }

@@ -30,6 +30,7 @@ class Announcer {
   HostAnnouncement announcement_;
   std::set<std::string> delayed_;  // They are announced as failed ones are, but may yet start.
   std::string certificate_;
+  Revision revision_;  // Of this host's entry, as last heard.
   bool has_begun_ = false;
   uint64_t changes_ = 1;
   uint64_t delivered_ = 0;

@@ -7,35 +7,59 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/util/error.h"
+#include "host/splitter/tracer.h"
 
 namespace varve::splitter {
 namespace {
 
 constexpr const char* kFolder = "/dev/shm";
 
+// Changes when another kernel or user has used the directory, even if its files are then put back, since no
+// copy brings a file's ctime back.
+std::string stamp_of_use(const std::filesystem::path& directory) {
+  struct stat file{};
+  stat(kFolder, &file);
+  const std::string user = fmt::format("{}-{}-{}", boot_id(), geteuid(), file.st_dev);
+  const std::filesystem::path path = directory / "machine";
+  std::string last;
+  std::ifstream(path) >> last;
+  if (last != user) std::ofstream(path) << user;
+  if (stat(path.c_str(), &file) != 0) return "none";
+  return fmt::format("{}-{}-{}", file.st_ino, file.st_ctim.tv_sec, file.st_ctim.tv_nsec);
+}
+
 class KernelMarks : public BootMarks {
  public:
+  explicit KernelMarks(std::string stamp) : stamp_(std::move(stamp)) {}
+
   bool has(uint64_t mark) const override {
-    struct stat file{};
-    return lstat(path_of(mark).c_str(), &file) == 0 && file.st_uid == geteuid();
+    std::string stamp;
+    if (is_ours(mark)) std::ifstream(path_of(mark)) >> stamp;
+    return stamp == stamp_;
   }
 
   void put(uint64_t mark) override {
     struct statfs folder{};
-    if (statfs(kFolder, &folder) == 0 && folder.f_type == TMPFS_MAGIC) {
-      const int file = open(path_of(mark).c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-      if (file >= 0) close(file);
+    if (!has(mark) && statfs(kFolder, &folder) == 0 && folder.f_type == TMPFS_MAGIC) {
+      unlink(path_of(mark).c_str());
+      const int file = open(path_of(mark).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+      if (file >= 0) {
+        std::ignore = write(file, stamp_.data(), stamp_.size());
+        close(file);
+      }
     }
     if (!has(mark) && !std::exchange(has_warned_, true))
       spdlog::warn("{} is no tmpfs that takes files, so a bypass will not outlast this process", kFolder);
   }
 
   void erase(uint64_t mark) override {
-    if (unlink(path_of(mark).c_str()) != 0 && has(mark))
+    if (unlink(path_of(mark).c_str()) != 0 && is_ours(mark))
       throw Error(ErrorCode::kFailed, "cannot remove {}", path_of(mark));
   }
 
@@ -44,6 +68,12 @@ class KernelMarks : public BootMarks {
     return fmt::format("{}/varve-{}-{:016x}", kFolder, geteuid(), mark);
   }
 
+  static bool is_ours(uint64_t mark) {
+    struct stat file{};
+    return lstat(path_of(mark).c_str(), &file) == 0 && file.st_uid == geteuid();
+  }
+
+  std::string stamp_;
   bool has_warned_ = false;
 };
 
@@ -59,7 +89,10 @@ class MemoryMarks : public BootMarks {
 
 }  // namespace
 
-std::shared_ptr<BootMarks> marks_in_kernel() { return std::make_shared<KernelMarks>(); }
+std::shared_ptr<BootMarks> marks_in_kernel(const std::filesystem::path& state) {
+  return std::make_shared<KernelMarks>(stamp_of_use(state));
+}
+
 std::shared_ptr<BootMarks> marks_in_memory() { return std::make_shared<MemoryMarks>(); }
 
 }  // namespace varve::splitter

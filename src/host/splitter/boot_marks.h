@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 
 namespace varve::splitter {
@@ -15,8 +16,9 @@ class BootMarks {
   virtual void erase(uint64_t mark) = 0;  // Throws if it stays.
 };
 
-// Empty files in /dev/shm, which count only for the user who made them.
-std::shared_ptr<BootMarks> marks_in_kernel();
+// Files in /dev/shm. They count only for the user who made them, and only until the directory `state` is used
+// on another machine, or its files are put back.
+std::shared_ptr<BootMarks> marks_in_kernel(const std::filesystem::path& state);
 
 // They last as long as the result does.
 std::shared_ptr<BootMarks> marks_in_memory();

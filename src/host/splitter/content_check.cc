@@ -43,7 +43,8 @@ Task<std::optional<std::string>> ContentCheck::compare(const VolumeView& view,
                                       .volume = view.id,
                                       .at = point ? exact : view.position,
                                       .ranges = {span},
-                                      .is_exact = point.has_value()};
+                                      .is_exact = point.has_value(),
+                                      .wants_long_sums = true};
     if (auto difference = co_await compare_span(request, reached)) co_return difference;
   }
   co_return std::nullopt;

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "stored/format/recipe.h"
+#include "stored/pack/block_sums.h"
 
 namespace varve::splitter {
 namespace {
@@ -13,6 +14,11 @@ constexpr size_t kReadsAtOnce = 8;
 
 // Reading so much more costs less than another read.
 constexpr uint64_t kLongestSkip = 32 * kKiB;
+
+uint32_t half_at(const Bytes& halves, size_t index) {
+  if (index >= halves.size() / sizeof(uint32_t)) throw Error(ErrorCode::kFailed, "a digest has no checksum");
+  return boost::endian::load_little_u32(halves.data() + (index * sizeof(uint32_t)));
+}
 
 class Check {
  public:
@@ -88,11 +94,16 @@ class Check {
       const Range there = cell.within({origin, content.size()});
       const ByteView have =
           there.empty() ? ByteView() : content.view().subspan(there.offset - origin, there.length);
-      const bool is_same = digest.kind == Digest::Kind::kZeros
-                               ? is_all_zero(have)
-                               : piece_checksum(have) == sum_at(reply_, next_sum++);
+      const bool is_same =
+          digest.kind == Digest::Kind::kZeros ? is_all_zero(have) : has_sum(have, digest, next_sum++);
       if (!is_same) differs_(cell);
     }
+  }
+
+  bool has_sum(ByteView content, const Digest& digest, size_t index) const {
+    const uint64_t sum = checksum(content);
+    return static_cast<uint32_t>(sum) == sum_at(reply_, index) &&
+           (!digest.is_long || upper_half(sum) == half_at(reply_.upper_halves, index));
   }
 
   Primary& primary_;
@@ -124,11 +135,7 @@ Range hull_of(Range one, Range other) {
   return Range::between(std::min(one.offset, other.offset), std::max(one.end(), other.end()));
 }
 
-uint32_t sum_at(const Digests& reply, size_t index) {
-  if (index >= reply.sums.size() / sizeof(uint32_t))
-    throw Error(ErrorCode::kFailed, "a digest has no checksum");
-  return boost::endian::load_little_u32(reply.sums.data() + (index * sizeof(uint32_t)));
-}
+uint32_t sum_at(const Digests& reply, size_t index) { return half_at(reply.sums, index); }
 
 std::vector<Record> changes_in(const Digests& reply) {
   std::vector<Record> changes;

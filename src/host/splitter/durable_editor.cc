@@ -7,7 +7,9 @@
 
 #include "base/io/aligned.h"
 #include "base/io/direct_writes.h"
+#include "base/io/pages.h"
 #include "base/io/zeroing.h"
+#include "base/util/range_set.h"
 
 namespace varve::splitter {
 
@@ -30,9 +32,8 @@ void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& siz
     }
   }
   const std::lock_guard lock(alone_);
-  if (!set_direct(sector_size_.has_value())) throw_errno("cannot write " + file_.path().string());
   try {
-    sector_size_ ? make_on_device(edits, size) : make_through_cache(edits, size);
+    make_alone(edits, size);
   } catch (const Error&) {
     sync_with(::fdatasync);
     throw;
@@ -45,15 +46,23 @@ void DurableEditor::sync() {
   sync_with(::fsync);
 }
 
+Range DurableEditor::blocks_of(Range range) const {
+  const uint64_t block = sector_size_.value_or(kDirectAlignment);
+  return Range::between(range.offset / block * block, (range.end() + block - 1) / block * block);
+}
+
 bool DurableEditor::is_whole_blocks(const Edit& edit) const {
-  const Record& record = edit.record;
-  return record.kind == RecordKind::kWrite &&
-         (record.offset | record.length) % sector_size_.value_or(kDirectAlignment) == 0;
+  const Range range{edit.record.offset, edit.record.length};
+  return edit.record.kind == RecordKind::kWrite && blocks_of(range) == range;
 }
 
 // Some file systems have no direct I/O.
 bool DurableEditor::set_direct(bool is_direct) const {
   return ::fcntl(file_.number(), F_SETFL, is_direct ? O_DIRECT : 0) == 0;
+}
+
+void DurableEditor::use_cache_of_file() const {
+  if (!set_direct(sector_size_.has_value())) throw_errno("cannot write " + file_.path().string());
 }
 
 // A write of the same range replaces an earlier one. One that overlaps it otherwise waits for it.
@@ -74,46 +83,92 @@ void DurableEditor::write_directly(std::span<const Edit> edits) const {
   write_all_at_once(file_, writes);
 }
 
-void DurableEditor::make_through_cache(std::span<const Edit> edits, std::atomic<uint64_t>& size) const {
+void DurableEditor::make_alone(std::span<const Edit> edits, std::atomic<uint64_t>& size) const {
+  while (!edits.empty()) {
+    const size_t count = count_direct_writes(edits, size);
+    if (count > 0 && set_direct(true)) {
+      write_in_whole_blocks(edits.first(count));
+      edits = edits.subspan(count);
+    } else {
+      make_one(edits.front(), size);
+      edits = edits.subspan(1);
+    }
+  }
+}
+
+// Of the first edits, no more than the kernel is handed at once. A file may end inside a block.
+size_t DurableEditor::count_direct_writes(std::span<const Edit> edits, uint64_t size) const {
+  size_t count = 0;
+  for (uint64_t bytes = 0; const Edit& edit : edits) {
+    if (!writes_directly_ || edit.record.kind != RecordKind::kWrite) break;
+    const Range blocks = blocks_of({edit.record.offset, edit.record.length});
+    bytes += blocks.length;
+    if ((count > 0 && bytes > kHugePage) || (!sector_size_ && blocks.end() > size)) break;
+    ++count;
+  }
+  return count;
+}
+
+void DurableEditor::write_in_whole_blocks(std::span<const Edit> edits) const {
+  RangeSet blocks;
+  RangeSet written;
   for (const Edit& edit : edits) {
-    const Record& record = edit.record;
-    if (record.kind == RecordKind::kResize) {
-      file_.truncate(record.length);
-      size = record.length;
-    } else if (record.kind == RecordKind::kWrite) {
-      file_.write_from(record.payload, record.offset);
-    } else {
-      zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
+    written.add({edit.record.offset, edit.record.length});
+    blocks.add(blocks_of({edit.record.offset, edit.record.length}));
+  }
+  const std::vector<Range> stretches = blocks.parts_in({0, UINT64_MAX});
+  use_cache_of_file();
+  for (const Range& stretch : stretches) {
+    for (const Range& kept : sector_size_ ? std::vector<Range>() : written.gaps_in(stretch)) {
+      ::posix_fadvise(file_.number(), static_cast<off_t>(kept.offset), static_cast<off_t>(kept.length),
+                      POSIX_FADV_WILLNEED);  // So that the disk reads them all at once.
     }
   }
-}
-
-void DurableEditor::make_on_device(std::span<const Edit> edits, std::atomic<uint64_t>& size) const {
-  while (true) {
-    const auto odd = std::ranges::find_if_not(edits, std::bind_front(&DurableEditor::is_whole_blocks, this));
-    write_directly({edits.begin(), odd});
-    if (odd == edits.end()) return;
-    if (odd->record.kind == RecordKind::kResize) {
-      size = odd->record.length;
-    } else {
-      make_in_sectors(*odd);
+  std::vector<DirectWrite> writes;
+  for (const Range& stretch : stretches) {
+    Buffer content(stretch.length);
+    const auto place_of = [&](uint64_t offset) { return content.data() + (offset - stretch.offset); };
+    for (const Range& kept : written.gaps_in(stretch)) copy_bytes(read_present(kept), place_of(kept.offset));
+    for (const Edit& edit : edits) {
+      if (!stretch.within({edit.record.offset, edit.record.length}).empty())
+        copy_bytes(edit.record.payload, place_of(edit.record.offset));
     }
-    edits = {std::next(odd), edits.end()};
+    writes.push_back({stretch.offset, content.share()});
   }
+  if (!set_direct(true)) throw_errno("cannot write " + file_.path().string());
+  write_all_at_once(file_, writes);
 }
 
-void DurableEditor::make_in_sectors(const Edit& edit) const {
-  const uint64_t sector = sector_size_.value();
+Bytes DurableEditor::read_present(Range range) const {
+  Bytes content = read_aligned(file_, range.offset, range.length, sector_size_.value_or(1));
+  if (content.size() < range.length)
+    throw Error(ErrorCode::kFailed, "{} has been cut short", file_.path().string());
+  return content;
+}
+
+void DurableEditor::make_one(const Edit& edit, std::atomic<uint64_t>& size) const {
+  use_cache_of_file();
   const Record& record = edit.record;
-  for (Range rest{record.offset, record.length}; !rest.empty();) {
+  if (record.kind == RecordKind::kResize) {
+    if (!sector_size_) file_.truncate(record.length);
+    size = record.length;
+  } else if (record.kind == RecordKind::kWrite) {
+    file_.write_from(record.payload, record.offset);
+  } else if (sector_size_) {
+    zero_in_sectors(edit);
+  } else {
+    zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
+  }
+}
+
+void DurableEditor::zero_in_sectors(const Edit& edit) const {
+  const uint64_t sector = sector_size_.value();
+  for (Range rest{edit.record.offset, edit.record.length}; !rest.empty();) {
     const Range first{rest.offset / sector * sector, sector};
     Range part{rest.offset, rest.length / sector * sector};
     if (first.within(rest) != first) {
       part = first.within(rest);
-      patch_sector(first, edit);
-    } else if (record.kind == RecordKind::kWrite) {
-      const DirectWrite write{part.offset, record.payload.slice(part.offset - record.offset, part.length)};
-      write_all_at_once(file_, {&write, 1});
+      zero_part_of_sector(first, edit);
     } else {
       zero_range(file_, part, edit.keep_allocated);
     }
@@ -121,21 +176,13 @@ void DurableEditor::make_in_sectors(const Edit& edit) const {
   }
 }
 
-void DurableEditor::patch_sector(Range sector, const Edit& edit) const {
-  const Record& record = edit.record;
-  const Range part = sector.within({record.offset, record.length});
-  const Bytes before = read_aligned(file_, sector.offset, sector.length, sector.length);
-  if (before.size() < sector.length)
-    throw Error(ErrorCode::kFailed, "{} has been cut short", file_.path().string());
+void DurableEditor::zero_part_of_sector(Range sector, const Edit& edit) const {
+  const Range part = sector.within({edit.record.offset, edit.record.length});
   Buffer after(sector.length);
-  copy_bytes(before, after.data());
+  copy_bytes(read_present(sector), after.data());
   const std::span<uint8_t> room = after.span().subspan(part.offset - sector.offset, part.length);
-  if (record.kind == RecordKind::kWrite) {
-    copy_bytes(record.payload.slice(part.offset - record.offset, part.length), room.data());
-  } else {
-    if (!edit.keep_allocated && is_all_zero(room)) return;  // A thin device would give it space.
-    std::ranges::fill(room, 0);
-  }
+  if (!edit.keep_allocated && is_all_zero(room)) return;  // A thin device would give it space.
+  std::ranges::fill(room, 0);
   const DirectWrite write{sector.offset, after.share()};
   write_all_at_once(file_, {&write, 1});
 }

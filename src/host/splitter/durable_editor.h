@@ -1,8 +1,9 @@
 // Makes edits durable on a file or a block device, from any number of threads at once.
 //
-// Whole blocks go around the page cache, many at a time. Anything else is made while no other edit is under
-// way, since it rewrites the rest of a block too. In a file that goes through the cache. Nothing on a device
-// does: any program that reads a device can leave its cache with bytes from before a direct write.
+// Writes go around the page cache, many at a time, since a kill can end one through it between two pages. Any
+// edit but one of whole blocks is made while no other is under way, since it rewrites the rest of a block
+// too. A device's cache is never used: any program that reads it can leave that with bytes from before a
+// write.
 #pragma once
 
 #include <atomic>
@@ -30,13 +31,18 @@ class DurableEditor {
   void sync();
 
  private:
+  Range blocks_of(Range range) const;
   bool is_whole_blocks(const Edit& edit) const;
   bool set_direct(bool is_direct) const;
+  void use_cache_of_file() const;
   void write_directly(std::span<const Edit> edits) const;
-  void make_through_cache(std::span<const Edit> edits, std::atomic<uint64_t>& size) const;
-  void make_on_device(std::span<const Edit> edits, std::atomic<uint64_t>& size) const;
-  void make_in_sectors(const Edit& edit) const;
-  void patch_sector(Range sector, const Edit& edit) const;
+  void make_alone(std::span<const Edit> edits, std::atomic<uint64_t>& size) const;
+  size_t count_direct_writes(std::span<const Edit> edits, uint64_t size) const;
+  void write_in_whole_blocks(std::span<const Edit> edits) const;
+  Bytes read_present(Range range) const;
+  void make_one(const Edit& edit, std::atomic<uint64_t>& size) const;
+  void zero_in_sectors(const Edit& edit) const;
+  void zero_part_of_sector(Range sector, const Edit& edit) const;
   void sync_with(int (*call)(int));
 
   const Descriptor& file_;

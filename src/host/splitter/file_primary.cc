@@ -196,6 +196,13 @@ class ThreadedPrimary : public FilePrimary {
   std::shared_ptr<Descriptor> file() const override { return open_ ? open_->file() : nullptr; }
   bool is_being_edited() const override { return edits_.use_count() > 1; }
 
+  Task<> wait_for_present_edits() override {
+    const std::weak_ptr<Edits> present = edits_;
+    edits_->later = std::make_shared<Edits>();
+    edits_ = edits_->later;
+    while (!present.expired()) co_await sleep_for(1ms);
+  }
+
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
   uint64_t size() const override { return open_ ? open_->size() : 0; }
@@ -279,8 +286,13 @@ class ThreadedPrimary : public FilePrimary {
     });
   }
 
+  // Each job of apply() has a share of the one that was the latest then.
+  struct Edits {
+    std::shared_ptr<Edits> later;
+  };
+
   std::shared_ptr<OpenPrimary> open_;
-  std::shared_ptr<int> edits_ = std::make_shared<int>();  // Each job of apply() has a share.
+  std::shared_ptr<Edits> edits_ = std::make_shared<Edits>();
   std::string boot_ = boot_id();
   std::optional<Error> failure_;  // Of opening it.
   Scope opening_;

@@ -18,6 +18,9 @@ class FilePrimary : public Primary {
 
   // Whether an apply() is still at work, perhaps one that was cancelled.
   virtual bool is_being_edited() const = 0;
+
+  // Returns once those that are at work now have ended.
+  virtual Task<> wait_for_present_edits() = 0;
 };
 
 // Opens it, locked until every share of that opening has been closed. Throws if it is in use, but for

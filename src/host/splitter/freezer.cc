@@ -14,15 +14,24 @@ constexpr Duration kTimeToUndo = 5s;
 
 }  // namespace
 
-Freezer::Freezer(Disk& state, std::string group, Hooks hooks, Shell shell, std::function<bool()> is_stalled)
+Freezer::Freezer(Disk& state, std::string group, const GroupHooks& hooks, ReadHooks read_hooks, Shell shell,
+                 std::function<bool()> is_stalled)
     : state_(state),
       group_(std::move(group)),
       marker_(group_ + ".frozen"),
-      hooks_(std::move(hooks)),
+      read_hooks_(std::move(read_hooks)),
       shell_(std::move(shell)),
-      is_stalled_(std::move(is_stalled)) {}
+      is_stalled_(std::move(is_stalled)) {
+  take_hooks(hooks);
+}
+
+void Freezer::take_hooks(const GroupHooks& all) {
+  has_hooks_ = all.contains(group_);
+  if (has_hooks_) hooks_ = all.at(group_);
+}
 
 Task<> Freezer::start() {
+  if (!has_hooks_) co_return;
   if (const std::optional<Bytes> marker = co_await state_.load(marker_)) {
     name_ = marker->text();
     work_.spawn(keep_thawing());
@@ -35,26 +44,32 @@ Task<> Freezer::release() {
   co_await wait_until_idle(hooks_.timeout);
 }
 
-Task<> Freezer::freeze(uint64_t token) {
+Task<bool> Freezer::freeze(uint64_t token) {
+  std::optional<GroupHooks> present;
   if (token_ != token) {
+    if (read_hooks_) present = co_await read_hooks_();
     if (stage_ == Stage::kThawing) co_await wait_until_idle(kTimeToUndo);
     if (token_ != token && is_busy())
       throw Error(ErrorCode::kFailed, "its host is frozen for another bookmark");
   }
-  if (std::exchange(token_, token) != token) {
+  if (token_ != token) {
+    if (present) take_hooks(*present);
+    if (!has_hooks_) co_return false;
+    token_ = token;
     failure_.reset();
     is_thaw_wanted_ = false;
     work_.cancel();
     work_.spawn(freeze_and_thaw());
   }
   while (token_ == token && stage_ == Stage::kFreezing && !failure_) co_await changed_.wait();
-  if (token_ != token || !failure_) co_return;
+  if (token_ != token || !failure_) co_return true;
   const std::string failure = *failure_;
   co_await wait_until_idle(kTimeToUndo);
   throw Error(ErrorCode::kFailed, "{}", failure);
 }
 
 Task<> Freezer::thaw(uint64_t token) {
+  if (token_ != token && !has_hooks_) co_return;
   if (token_ == token) {
     is_thaw_wanted_ = true;
     changed_.notify();
@@ -122,7 +137,7 @@ Task<> Freezer::run(const std::string& command) {
     fail(fmt::format("the {} command of {} timed out", is_thaw ? "thaw" : "freeze", group_));
     kill.set();
   });
-  co_await shell_({.text = command, .kill = kill, .name = name_, .is_thaw = is_thaw});
+  co_await shell_({.text = command, .kill = kill, .name = name_, .is_thaw = is_thaw, .group = group_});
 }
 
 Task<> Freezer::wait_until_idle(Duration limit) {

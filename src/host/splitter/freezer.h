@@ -17,18 +17,27 @@ struct ShellCommand {
   // Any of them that still runs is ended first.
   std::string name;
 
-  // What a thaw starts in another session, such as the application, is never killed. A freeze that does not
-  // succeed leaves nothing running.
+  // What a thaw starts in another session, such as the application, is never killed, and nor is what waits
+  // for that. No freeze of the group runs until such a thaw has ended. A freeze that does not succeed leaves
+  // nothing running.
   bool is_thaw = false;
+  std::string group;
 };
 
 // Throws unless the command succeeds. Cancelling it kills the command.
 using Shell = std::function<Task<>(ShellCommand command)>;
 
+using GroupHooks = std::map<std::string, Hooks>;
+
+// What the host's config has now.
+using ReadHooks = std::function<Task<GroupHooks>()>;
+
 class Freezer {
  public:
-  // `is_stalled` tells whether requests to the host's volumes may be waiting.
-  Freezer(Disk& state, std::string group, Hooks hooks, Shell shell, std::function<bool()> is_stalled);
+  // `hooks` count until `read_hooks`, if that is set, gives others for a freeze. `is_stalled` tells whether
+  // requests to the host's volumes may be waiting.
+  Freezer(Disk& state, std::string group, const GroupHooks& hooks, ReadHooks read_hooks, Shell shell,
+          std::function<bool()> is_stalled);
 
   // Begins to thaw if an earlier process may have left the host frozen.
   Task<> start();
@@ -37,7 +46,8 @@ class Freezer {
   Task<> release();
 
   // Each of the host's volumes passes on the same order, and the commands run once for each token.
-  Task<> freeze(uint64_t token);
+  // False if the host has no hooks for the group.
+  Task<bool> freeze(uint64_t token);
   Task<> thaw(uint64_t token);
 
   // Not between two tries at a thaw.
@@ -46,6 +56,7 @@ class Freezer {
  private:
   enum class Stage : uint8_t { kIdle, kFreezing, kFrozen, kThawing };
 
+  void take_hooks(const GroupHooks& all);
   Task<> freeze_and_thaw();
   Task<> keep_thawing();
   Task<> run(const std::string& command);
@@ -57,7 +68,9 @@ class Freezer {
   std::string group_;
   std::string marker_;  // The file that exists while a thaw is owed,
   std::string name_;    // and what it holds: the name that the commands run under.
-  Hooks hooks_;
+  Hooks hooks_;         // They outlast their removal from the config, for a thaw that is owed.
+  bool has_hooks_ = false;
+  ReadHooks read_hooks_;
   Shell shell_;
   std::function<bool()> is_stalled_;
   Stage stage_ = Stage::kIdle;

@@ -78,13 +78,15 @@ struct Host {
     co_return Bytes(std::move(content));
   }
 
-  // A store that refuses a node is an outage like any other, and no verdict on the volume.
+  // A store that refuses a node is an outage like any other, and no verdict on the volume. A position that
+  // the log has lost is as gone as one that was thinned away.
   Task<VolumeRuns> read_or_wait(ReadVolumeRequest request, Duration patience) {
     try {
       co_return co_await read_runs(cluster, std::move(request), patience);
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged) throw;
-      throw Error(ErrorCode::kUnavailable, "{}", error.what());
+      const bool is_lost = error.code() == ErrorCode::kInGap;
+      throw Error(is_lost ? ErrorCode::kNotRetained : ErrorCode::kUnavailable, "{}", error.what());
     }
   }
 };

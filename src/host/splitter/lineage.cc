@@ -125,6 +125,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   if (is_claimed || !is_present) {
     holds_a_point_ = is_claimed || must_hold_latest;
     begin_anew(view);
+    replica_.release_disk();
     note_.origin.is_new = is_claimed;
     if (!is_claimed) replica_.origin.end();
   }
@@ -147,20 +148,32 @@ void Lineage::refuse_awaited_volume(const VolumeView& view) const {
 
 Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration patience) {
   std::optional<std::string> difference;
+  std::optional<VolumeAtPoint> held_back;
   if (is_served) difference = "the volume has gone on without it";
   try {
     if (!is_served) difference = co_await content_.compare(view, std::nullopt);
-    // In a gap, or while a host is awaited, `latest` is from before the log's end.
+    // In a gap, or while a host is awaited, `latest` is from before the log's end. Only an operator may go
+    // back to that.
     if (!is_served && difference) {
       const std::optional<VolumeAtPoint> latest = co_await content_.find(view, "latest", patience);
-      if (latest && latest->time < view.state.written_at)
-        difference = co_await content_.compare(view, latest);
+      if (latest && latest->time < view.state.written_at) {
+        if (!co_await content_.compare(view, latest)) held_back = latest;
+      }
     }
   } catch (const Error& error) {
     if (!is_final(error)) throw;
     if (!difference) difference = error.what();
   }
   if (!difference) co_return;
+  if (held_back) {
+    throw Error(
+        ErrorCode::kUsage,
+        "this disk holds `latest`, but that is held back at {}, and lacks what the volume saved until {}\n"
+        "Nothing was changed. To go on without those writes, add `--supersede {}`, or copy less with `--from "
+        "{}@position:{}`",
+        format_time(held_back->time), format_time(view.state.written_at), format_time(view.time),
+        replica_.name.text(), held_back->position.value);
+  }
   throw Error(
       ErrorCode::kUsage,
       "this disk looks {4}. It is not known as the volume's present one, and is not shown to hold "

@@ -145,6 +145,10 @@ struct Note {
   bool is_part_of_device =
       false;  // The primary is larger than `size`, and only a resize makes the volume grow.
 
+  // When the disk failed the check of its `--from`. It is not served until a rollback, or an operator's
+  // consent.
+  std::optional<Timestamp> refuted_at;
+
   // Returns whether that changes anything.
   bool forbid_going_alone() {
     const bool could_bypass = std::exchange(may_bypass, false);

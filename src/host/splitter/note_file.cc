@@ -1,6 +1,9 @@
 #include "host/splitter/note_file.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+
+#include "base/io/descriptor.h"
 
 namespace varve::splitter {
 namespace {
@@ -23,6 +26,18 @@ Task<Note> peek_at_note(Disk& disk, VolumeName name) {
     if (std::optional<Note> note = open_if_whole(sealed)) co_return std::move(*note);
   }
   co_return Note{};
+}
+
+Note read_note(const std::filesystem::path& state, const VolumeName& name) {
+  for (const char* copy : {"", ".spare"}) {
+    try {
+      const Descriptor file(state / (note_name(name) + copy), O_RDONLY);
+      return open_note(file.read(0, file.size()));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) break;
+    }
+  }
+  return {};
 }
 
 Task<Note> NoteFile::load() {

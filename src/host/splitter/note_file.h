@@ -3,6 +3,8 @@
 // whole.
 #pragma once
 
+#include <filesystem>
+
 #include "base/io/disk.h"
 #include "host/splitter/claim.h"
 #include "host/splitter/note.h"
@@ -13,6 +15,9 @@ inline std::string note_name(const VolumeName& name) { return name.group + "@" +
 
 // For a note that may be being saved. An empty one if there is none.
 Task<Note> peek_at_note(Disk& disk, VolumeName name);
+
+// The same for another process's state directory. It blocks. A note that cannot be read counts as none.
+Note read_note(const std::filesystem::path& state, const VolumeName& name);
 
 class NoteFile {
  public:

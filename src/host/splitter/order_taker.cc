@@ -14,7 +14,7 @@ constexpr Duration kJobRemembered = 1min;
 
 }  // namespace
 
-OrderTaker::OrderTaker(ClusterClient& cluster, Volume& volume, Freezer* freezer)
+OrderTaker::OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer)
     : cluster_(cluster), volume_(volume), freezer_(freezer) {
   polling_.spawn(keep_polling());
 }
@@ -61,10 +61,9 @@ OrderTaker::Job& OrderTaker::find_or_start(const Order& order) {
 Task<> OrderTaker::run(Job& job) {
   try {
     if (job.order.kind == OrderKind::kFreeze) {
-      if (freezer_ != nullptr) co_await freezer_->freeze(job.order.token);
-      job.status.bytes = freezer_ != nullptr ? 1 : 0;
+      job.status.bytes = co_await freezer_.freeze(job.order.token) ? 1 : 0;
     } else if (job.order.kind == OrderKind::kThaw) {
-      if (freezer_ != nullptr) co_await freezer_->thaw(job.order.token);
+      co_await freezer_.thaw(job.order.token);
     } else if (job.order.kind == OrderKind::kVouch) {
       co_await volume_.promise_to_stay();
     } else {

@@ -8,8 +8,7 @@ namespace varve::splitter {
 
 class OrderTaker {
  public:
-  // `freezer` is null if the host has no commands for this group.
-  OrderTaker(ClusterClient& cluster, Volume& volume, Freezer* freezer);
+  OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer);
 
  private:
   struct Job {
@@ -27,7 +26,7 @@ class OrderTaker {
 
   ClusterClient& cluster_;
   Volume& volume_;
-  Freezer* freezer_;
+  Freezer& freezer_;
   Signal job_ended_;
   std::map<uint64_t, Job> jobs_;
   Scope polling_;

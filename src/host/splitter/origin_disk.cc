@@ -9,24 +9,13 @@ namespace varve::splitter {
 namespace {
 
 constexpr Duration kPatience = 1min;
-constexpr uint64_t kFetchGrain = 64 * kKiB;
 constexpr uint64_t kLongestPart = kMiB;
 constexpr size_t kReadsAtOnce = 16;
-constexpr int kTriesToRead = 3;
 constexpr size_t kExtentsAtOnce = 1024;
 constexpr uint64_t kHostsReplacedBytes = 256 * kMiB;
 
 // They take about 100 MB. Past that, writes that would add more wait for the fill or the check.
 constexpr size_t kMostInMap = 2'000'000;
-
-std::vector<Range> in_parts(const std::vector<Range>& ranges) {
-  std::vector<Range> parts;
-  for (const Range& range : ranges) {
-    for (uint64_t at = range.offset; at < range.end(); at += kLongestPart)
-      parts.push_back(Range{at, kLongestPart}.within(range));
-  }
-  return parts;
-}
 
 Record record_for(uint64_t offset, const Bytes& content) {
   return is_all_zero(content) ? make_zero(offset, content.size()) : make_write(offset, content);
@@ -39,6 +28,31 @@ bool touches(const std::vector<Range>& ranges, Range place) {
 Task<> apply_unanswered(Primary& disk, std::vector<Edit> edits) {
   const auto line = std::make_shared<AnswerLine>();
   return disk.apply({std::move(edits), line, line->join({}, nullptr)});
+}
+
+// Outside `begun`, each byte that `edits` replace must be zero, or be there already.
+Task<> require_only_own_bytes(Primary& disk, const std::vector<Edit>& edits, const RangeSet& begun) {
+  std::vector<std::pair<Range, const Record*>> parts;
+  for (const Edit& edit : edits) {
+    for (const Range& range : begun.gaps_in(changed_by(edit.record))) {
+      for (uint64_t at = range.offset; at < range.end(); at += kLongestPart)
+        parts.emplace_back(Range{at, kLongestPart}.within(range), &edit.record);
+    }
+  }
+  co_await parallel_for(parts.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    const auto [part, record] = parts[index];
+    const Bytes found = co_await disk.scan(part.offset, part.length);
+    if (is_all_zero(found)) co_return;
+    for (uint64_t at = part.offset; const uint8_t byte : found.view()) {
+      if (byte != 0 &&
+          (record->kind == RecordKind::kZero || byte != record->payload.data()[at - record->offset])) {
+        throw Error(ErrorCode::kDamaged,
+                    "another program has written its disk at offset {}, and the fill does not overwrite that",
+                    at);
+      }
+      ++at;
+    }
+  });
 }
 
 // For an application's request, which an I/O error would stop. What the store refuses may be sound.
@@ -54,6 +68,20 @@ Task<> fetch_patiently(OriginDisk& disk, std::vector<Range> ranges) {
 }
 
 }  // namespace
+
+std::vector<Range> OriginDisk::in_parts(const std::vector<Range>& ranges) {
+  std::vector<Range> parts;
+  for (const Range& range : ranges) {
+    for (uint64_t at = range.offset; at < range.end(); at += kLongestPart)
+      parts.push_back(Range{at, kLongestPart}.within(range));
+  }
+  return parts;
+}
+
+Range with_neighbours(Range range) {
+  constexpr uint64_t kGrain = 64 * kKiB;
+  return Range::between(range.offset / kGrain * kGrain, (range.end() + kGrain - 1) / kGrain * kGrain);
+}
 
 bool is_final(const Error& error) {
   return error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained ||
@@ -77,6 +105,9 @@ Task<> OriginDisk::open() {
   if (is_filling() && disk_.size() < note_.point.size) has_map_ = false;
   if (is_filling()) under_marks_ = BytesUnderMarks(note_.point.size);
   if (is_checking() && !has_map_) abandon_check();
+  if (checks_reads()) {
+    for (const OverwrittenSum& sum : map_->sums) unsettled_[sum.range.end()] = sum;
+  }
   if (is_filling() && has_map_) has_map_ = co_await is_as_mapped();
   looks_first_ = !disk_.can_shrink();
 }
@@ -153,6 +184,7 @@ Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pe
   if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending), has_own_writes);
   has_map_ = true;
   looks_first_ = false;
+  unsettled_.clear();
   under_marks_ = BytesUnderMarks(stage == OriginStage::kFilling ? origin.size : 0);
   note_ = {.stage = stage,
            .point = std::move(origin),
@@ -166,6 +198,7 @@ Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pe
 void OriginDisk::end(OriginStage stage) {
   note_.stage = stage;
   replaced_.forget({0, kMaxVolumeSize});
+  unsettled_.clear();
   changed_.notify();
 }
 
@@ -216,9 +249,7 @@ Task<Bytes> OriginDisk::scan(uint64_t offset, size_t length) {
 
 Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
   std::vector<Range> wanted = missing_in({range});
-  for (Range& part : wanted)
-    part = Range::between(part.offset / kFetchGrain * kFetchGrain,
-                          (part.end() + kFetchGrain - 1) / kFetchGrain * kFetchGrain);
+  for (Range& part : wanted) part = with_neighbours(part);
   co_await fetch_patiently(*this, std::move(wanted));
   // The marks may be filled during the read.
   std::vector<Record> covered;
@@ -233,15 +264,21 @@ Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
   co_return Bytes(std::move(content));
 }
 
-// An unfilled range counts as data. Only a little of it is given, since the fill may soon find it a hole.
 Task<std::vector<nbd::Extent>> OriginDisk::extents(Range range, size_t at_most) {
-  if (is_filling()) {
+  return is_filling() ? known_extents(range, at_most) : disk_.extents(range, at_most);
+}
+
+// Only a little of a pending range is given, since it may soon be known as a hole.
+Task<std::vector<nbd::Extent>> OriginDisk::known_extents(Range range, size_t at_most) {
+  if (is_filling() || checks_reads()) {
     for (uint64_t length = kLongestPart; length / 2 < range.length || length == kLongestPart; length *= 2) {
-      const std::vector<Range> pending = pending_in({Range{range.offset, length}.within(range)});
-      if (pending.empty()) continue;
-      if (pending.front().offset == range.offset)
-        co_return std::vector{nbd::Extent{pending.front().length, false}};
-      range = Range::between(range.offset, pending.front().offset);
+      const Range ahead = Range{range.offset, length}.within(range);
+      std::vector<Range> unknown = pending_in({ahead});
+      for (const OverwrittenSum& sum : unsettled_in(ahead)) unknown.push_back(sum.range.within(ahead));
+      if (unknown.empty()) continue;
+      const Range first = std::ranges::min(unknown);
+      if (first.offset == range.offset) co_return std::vector{nbd::Extent{first.length, false}};
+      range = Range::between(range.offset, first.offset);
     }
   }
   co_return co_await disk_.extents(range, at_most);
@@ -262,7 +299,8 @@ Task<Bytes> OriginDisk::read_origin(std::vector<Range> ranges) {
       if (checksum(reply.content) == reply.checksum) co_return reply.content;
     } catch (const Error& error) {
       // A cluster that has lost its groups gets them back from the bucket.
-      if (is_final(error) && error.code() != ErrorCode::kNotFound) throw;
+      const bool may_return = is_filling() || !ledger_.note().has_ended;
+      if (is_final(error) && (error.code() != ErrorCode::kNotFound || !may_return)) throw;
       if (!std::exchange(has_waited, true))
         spdlog::warn("a read of {} waits: {}", request.origin.group, error.what());
     }
@@ -343,13 +381,6 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
   ranges = co_await reserve(ranges);
   const Defer released([&] { release(ranges); });
   if (ranges.empty()) co_return;
-  if (looks_first_ && spares_marks) {
-    if (const std::optional<uint64_t> offset = co_await find_foreign_data(ranges)) {
-      throw Error(ErrorCode::kDamaged,
-                  "another program has written its disk at offset {}, and the fill does not overwrite that",
-                  *offset);
-    }
-  }
   RangeSet own;
   for (const Range& range : ranges) own.add(range);
   std::vector<Edit> edits;
@@ -360,9 +391,12 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
                            : make_write(offset, record.payload.slice(offset - record.offset, length))});
     }
   }
+  if (looks_first_ && spares_marks) co_await require_only_own_bytes(disk_, edits, map_->begun);
+  // A served device is looked at here and not at a start, so its fill's own bytes are known by their content.
+  const bool needs_list = disk_.can_shrink() || note_.is_new;
   std::vector<Range> changing;  // Zeros over zeros change nothing, and may be most of the disk.
   for (const Edit& edit : edits) {
-    if (edit.record.kind != RecordKind::kZero) changing.push_back(changed_by(edit.record));
+    if (needs_list && edit.record.kind != RecordKind::kZero) changing.push_back(changed_by(edit.record));
   }
   Task<> noting = spares_marks ? note_begun(std::move(changing)) : note_what_replaces_marks(ranges);
   co_await std::move(noting);
@@ -446,44 +480,6 @@ Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
   co_await apply_unanswered(disk_, std::move(batch.edits));
   co_await note_filled(ranges);
   batch.edits.clear();  // Answering may block, so that is left to the disk's thread.
-  co_await disk_.apply(std::move(batch));
-}
-
-Task<std::optional<Bytes>> OriginDisk::read_before_write(Range range) {
-  for (int tries = 0; tries < kTriesToRead; ++tries) {
-    try {
-      co_return co_await disk_.read(range.offset, range.length);
-    } catch (const Error& error) {
-      spdlog::warn("reading what a write replaces: {}", error.what());
-    }
-  }
-  co_return std::nullopt;
-}
-
-// A write must not fail for the check's sake. If the map takes no entry, memory keeps it until the next one,
-// and the note, which needs no new room, tells a later start that the file is behind.
-Task<> OriginDisk::write_unchecked(EditBatch batch, std::vector<Range> ranges) {
-  co_await wait_for_room();
-  PendingChange change{.removed = in_parts(ranges)};
-  co_await parallel_for(change.removed.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
-    const Range part = change.removed[index];
-    const std::optional<Bytes> before = co_await read_before_write(part);
-    if (!before || !is_checking()) co_return;
-    replaced_.keep(part.offset, *before);
-    change.sums.push_back(OverwrittenSum::of(part.offset, *before));
-  });
-  // The check may have covered them meanwhile, and ended.
-  const auto is_needed = [&] { return is_checking() && !pending_in(ranges).empty(); };
-  if (is_needed() && change.sums.size() < change.removed.size()) {
-    note_.has_blind_spot = true;
-    co_await deliver(ledger_.save(), Promise<>());
-  }
-  bool is_saved = true;
-  if (is_needed()) is_saved = co_await map_.commit_or_keep(std::move(change));
-  if (!is_saved) {
-    note_.most_pending = map_->bytes;
-    co_await deliver(ledger_.save(), Promise<>());
-  }
   co_await disk_.apply(std::move(batch));
 }
 

@@ -3,7 +3,7 @@
 //
 //                    A read of a pending range       A write to one
 //   While filling    First fetches it to the disk    Is noted as begun, made, noted as made, and answered
-//   While checking   Reads the disk                  First puts the old bytes' checksum in the map
+//   While checking   Awaits compare_now()            First puts the old bytes' checksum in the map
 #pragma once
 
 #include "host/splitter/fill_marks.h"
@@ -16,6 +16,14 @@ namespace varve::splitter {
 
 // Waiting would not mend it.
 bool is_final(const Error& error);
+
+// So much of the origin is fetched for a client's read of `range`.
+Range with_neighbours(Range range);
+
+// Nothing else fails a check.
+struct Difference : Error {
+  explicit Difference(uint64_t offset) : Error(ErrorCode::kFailed, "it differs at offset {}", offset) {}
+};
 
 class OriginDisk : public Primary {
  public:
@@ -65,6 +73,16 @@ class OriginDisk : public Primary {
   // Throws kFailed while history may not be what the disk holds. Nothing may be destroyed on its word then.
   void require_checked() const;
 
+  // Whether a client may read only what has been compared. A failover to a verified disk waits for no store.
+  bool checks_reads() const { return is_checking() && !note_.is_verified; }
+  bool is_unchecked(Range range) const;  // And some of this has not been.
+
+  // Compares what is unchecked with the origin's bytes. Throws a Difference, or as read_origin().
+  Task<> compare_now(Range range);
+
+  // For a client: a range that has yet to be filled or compared counts as data.
+  Task<std::vector<nbd::Extent>> known_extents(Range range, size_t at_most);
+
   // What is pending, and does not wait in memory either.
   std::vector<Range> missing_in(const std::vector<Range>& ranges) const;
 
@@ -101,6 +119,7 @@ class OriginDisk : public Primary {
   Task<Range> prepare_resize(uint64_t size) override;
 
  private:
+  static std::vector<Range> in_parts(const std::vector<Range>& ranges);
   std::vector<Range> pending_in(const std::vector<Range>& ranges) const;
   Task<Bytes> fetch_and_read(Range range, bool is_scan);
   Task<> to_the_end(Task<> change);
@@ -116,6 +135,9 @@ class OriginDisk : public Primary {
   Task<> note_filled(std::vector<Range> ranges);
   Task<> wait_for_room();
   Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);
+  std::vector<OverwrittenSum> unsettled_in(Range range) const;
+  Task<> compare_pending(Range range);
+  Task<> commit_or_keep(PendingChange change);
   Task<std::optional<Bytes>> read_before_write(Range range);
   Task<> write_unchecked(EditBatch batch, std::vector<Range> ranges);
 
@@ -126,6 +148,11 @@ class OriginDisk : public Primary {
   Sentry& sentry_;
   PendingMap map_;
   ReplacedBytes replaced_;
+
+  // By where each ends. Its write is under way, has failed, or was an earlier process's. So the disk may
+  // still have the bytes that it came with.
+  std::map<uint64_t, OverwrittenSum> unsettled_;
+
   BytesUnderMarks under_marks_;
   Semaphore overwriting_marks_{1};
   uint64_t disk_id_ = 0;

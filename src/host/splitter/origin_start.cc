@@ -179,13 +179,24 @@ Task<> fill_from(Replica& replica, const VolumeView& view, OriginPart& part, Dur
       view, origin.position, is_own_history(origin, view) ? origin.time : Timestamp{}, pinned.volumes);
 }
 
+// The start of a half-filled disk is likely to be right.
+Task<uint64_t> bytes_to_check_first(Replica& replica) {
+  co_return co_await is_half_filled(replica.origin) ? UINT64_MAX : replica.host.checked_first;
+}
+
+Error not_shown_to_hold(const Claim& claim, const VolumeView& view, std::string_view reason) {
+  return {ErrorCode::kUsage,
+          "this disk is not shown to hold {}: {}\nNothing was changed. Restore that point onto it "
+          "again, or leave `--from` out if it is the volume's present disk. To go on from it as it is, "
+          "put `--supersede {}` in its place: earlier points stay",
+          claim.from(), reason, format_time(view.time)};
+}
+
 // Says why if the disk does not hold it.
 Task<std::optional<std::string>> check_from(Replica& replica, ContentCheck& content, const VolumeView& view,
                                             VolumeAtPoint point, Duration patience) {
   OriginDisk& disk = replica.origin;
-  // The start of a half-filled disk is likely to be right.
-  const bool may_be_unfilled = co_await is_half_filled(disk);
-  const uint64_t first = may_be_unfilled ? UINT64_MAX : replica.host.checked_first;
+  const uint64_t first = co_await bytes_to_check_first(replica);
   if (disk.size() < point.size) fit_device(replica, point.size);
   if (auto difference = co_await content.compare(view, point, first)) co_return difference;
   fit_device(replica, point.size);
@@ -240,11 +251,38 @@ Task<bool> begin_check(Replica& replica, ContentCheck& content, const VolumeView
     if (!is_final(error)) throw;
     difference = error.what();
   }
-  throw Error(ErrorCode::kUsage,
-              "this disk is not shown to hold {}: {}\nNothing was changed. Restore that point onto it "
-              "again, or leave `--from` out if it is the volume's present disk. To go on from it as it is, "
-              "put `--supersede {}` in its place: earlier points stay",
-              claim.from(), *difference, format_time(view.time));
+  throw not_shown_to_hold(claim, view, *difference);
+}
+
+Task<> rehearse_check(Replica& replica, const VolumeView& view, Claim claim, Duration patience) {
+  if (view.state.phase == VolumePhase::kFirstCopy) co_return;
+  ContentCheck content(replica);
+  std::optional<std::string> difference;
+  try {
+    const uint64_t first = co_await bytes_to_check_first(replica);
+    const auto found =
+        co_await content.find(view, claim.point, patience, std::vector(1, claim.source.volume));
+    if (found) difference = co_await content.compare(view, found, first);
+  } catch (const Error& error) {
+    if (!is_final(error)) throw;
+    difference = error.what();
+  }
+  if (difference) throw not_shown_to_hold(claim, view, *difference);
+}
+
+Task<> rehearse_fill(Replica& replica, const VolumeView& view, Claim claim, Duration patience) {
+  co_await require_empty(replica, view);
+  OriginRequest request;
+  for (const VolumeName& name : replica.host.named) {
+    const std::optional<Claim> other = claim_for(replica.host.claims, name);
+    if (name.group == replica.name.group && other && other->from() == claim.from())
+      request.volumes[name.volume] = other->source.volume;
+  }
+  const OriginPart part{claim, replica.name.volume, &request};
+  const PinnedOrigin pinned = co_await pin_for_fill(replica, view, part, false, patience);
+  const UnpinOriginRequest unpin{pinned.origin, Unpinning::kUnused};
+  co_await replica.host.cluster.call_any(unpin, patience);
+  needs_resize(replica.primary, pinned.origin.size, true);
 }
 
 Task<bool> begin_fill(Replica& replica, const VolumeView& view, Claim claim, Duration patience) {

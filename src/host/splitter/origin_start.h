@@ -15,6 +15,10 @@ Task<bool> begin_check(Replica& replica, ContentCheck& content, const VolumeView
 // that was added after the claim was acted on, it returns false instead.
 Task<bool> begin_fill(Replica& replica, const VolumeView& view, Claim claim, Duration patience);
 
+// These throw what those two would for a wrong disk or point, and change nothing.
+Task<> rehearse_check(Replica& replica, const VolumeView& view, Claim claim, Duration patience);
+Task<> rehearse_fill(Replica& replica, const VolumeView& view, Claim claim, Duration patience);
+
 // For a fill or a check that an earlier process began, and never served. It goes on only if it is asked for
 // again, and its disk holds nothing but what that process put there.
 Task<bool> can_resume_unserved(Replica& replica, const VolumeView& view);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kPatience = 30s;
 constexpr Duration kReportEvery = 10s;
+constexpr Duration kWorthAWarning = 2s;
 constexpr uint64_t kShortCopy = 256 * kMiB;
 constexpr Duration kWaitForShortCopy = 5s;
 
@@ -37,14 +38,56 @@ constexpr Duration kWaitForOtherSplitters = 1500ms;
 // For an object that a working store lacks, before history counts as unable to supply it.
 constexpr Duration kPatienceWithDamage = 2min;
 
-// Nothing else fails a check.
-struct Difference : Error {
-  explicit Difference(uint64_t offset) : Error(ErrorCode::kFailed, "it differs at offset {}", offset) {}
-};
-
 bool is_missing_from_history(const Error& error) {
   return error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotRetained ||
          error.code() == ErrorCode::kInGap;
+}
+
+bool is_without_cluster(const Replica& replica) {
+  return replica.path.is_alone() || replica.path.passes_through();
+}
+
+// A `--supersede` in the place of its `--from`.
+bool is_taken_as_it_is(Replica& replica) {
+  return !claim_for(replica.host.claims, replica.name) &&
+         replica.host.supersedes_until >= std::max(replica.ledger.note().origin.point.time, Timestamp(1ns));
+}
+
+bool holds_up_read(Replica& replica, Range range) {
+  return replica.origin.is_unchecked(range) && !replica.path.failure() &&
+         !(is_without_cluster(replica) && is_taken_as_it_is(replica));
+}
+
+// An application that waits for a read may send no write, whose stall would let a `gap` group go on.
+Task<> go_alone_if_log_is_silent(Replica& replica, Protection& protection) {
+  const std::optional<Duration>& max_stall = replica.ledger.note().max_stall;
+  while (true) {
+    co_await sleep_for(1s);
+    if (!max_stall) continue;
+    const Duration limit = std::max<Duration>(*max_stall, 1s);
+    const Promise<> answered;
+    co_await race(deliver(protection.until_log_answers(), answered), sleep_for(limit));
+    if (answered.settled() || !max_stall || !protection.takes_writes() || replica.path.is_alone()) continue;
+    spdlog::warn("{}: a read has waited {}: going on alone, inside a gap", replica.name.text(),
+                 format_duration(limit));
+    replica.path.go_alone();
+  }
+}
+
+Task<> until_read_is_free(Replica& replica, Protection& protection, Range range) {
+  Scope watching;
+  watching.spawn(go_alone_if_log_is_silent(replica, protection));
+  for (const Instant began = now(); holds_up_read(replica, range); co_await sleep_for(100ms)) {
+    Instant& next_warning = replica.host.next_stall_warning[replica.name.text()];
+    if (!is_without_cluster(replica) || now() < std::max(began + kWorthAWarning, next_warning)) continue;
+    next_warning = now() + 1min;
+    const Note& note = replica.ledger.note();
+    spdlog::warn(
+        "{}: a read waits for the cluster, since its disk has yet to be checked. To read it as it is, "
+        "restart "
+        "with `--supersede {}` in the place of `--from`",
+        replica.name.text(), format_time(std::max(note.origin.point.time, note.clean.in_log)));
+  }
 }
 
 }  // namespace
@@ -64,6 +107,7 @@ Task<> OriginWork::start() {
 }
 
 Task<> OriginWork::stop() {
+  is_stopped_ = true;
   working_.cancel();
   return disk_.stop();
 }
@@ -236,10 +280,9 @@ Task<> OriginWork::check() {
     co_await compare_all();
     if (damage_ && is_missing_from_history(*damage_)) co_await outwait_damage();
   } catch (const Difference& difference) {
-    spdlog::error("{} is not shown to hold {}@position:{}, so all since its start is a gap: {}",
-                  replica_.name.text(), note_.point.group, note_.point.position.value, difference.what());
-    co_return disk_.end(OriginStage::kRefuted);
+    if (disk_.is_checking()) refute(difference);
   }
+  if (!disk_.is_checking()) co_return;  // The deletion of its group ends it too.
   if (damage_ && !is_missing_from_history(*damage_)) throw Error(*damage_);
   if (damage_ || note_.has_blind_spot) {
     spdlog::error("part of {} cannot be checked, so the moments since its start stay unproven: {}",
@@ -249,6 +292,62 @@ Task<> OriginWork::check() {
   }
   disk_.end();
   spdlog::info("{} is checked", replica_.name.text());
+}
+
+void OriginWork::refute(const Difference& difference) {
+  spdlog::error("{} does not hold {}@position:{}: {}", replica_.name.text(), note_.point.group,
+                note_.point.position.value, difference.what());
+  replica_.withhold_disk();
+  disk_.end(OriginStage::kRefuted);
+}
+
+// Damage beside the range must not keep it from being compared, so only the first try takes in more.
+Task<> OriginWork::check_before_read(Range range) {
+  bool has_seen_commit = false;
+  const auto unless_freed = [&](Task<> step) {
+    return race(std::move(step), until_read_is_free(replica_, protection_, range));
+  };
+  for (bool is_first = true; holds_up_read(replica_, range) && !beyond_history_.contains(range);
+       is_first = false) {
+    try {
+      co_await unless_freed(disk_.compare_now(is_first ? with_neighbours(range) : range));
+      continue;
+    } catch (const Difference& difference) {
+      if (is_stopped_ || !disk_.is_checking()) throw;
+      working_.cancel();
+      refute(difference);
+      working_.spawn(run());
+      break;
+    } catch (const Error& error) {
+      if (is_first) continue;
+      const bool has_ended = replica_.path.passes_through();
+      if (has_ended && is_final(error) && error.code() != ErrorCode::kDamaged) {
+        beyond_history_.add({0, kMaxVolumeSize});
+        break;
+      }
+      if (!is_missing_from_history(error)) throw;
+      if (has_outlasted_patience() && (has_ended || has_seen_commit)) {
+        beyond_history_.add(range);
+        break;
+      }
+    }
+    if (has_outlasted_patience()) {
+      try {
+        co_await unless_freed(await_commit());
+        has_seen_commit = holds_up_read(replica_, range);
+        continue;
+      } catch (const Error& error) {
+        spdlog::warn("{}: a read waits: {}", replica_.name.text(), error.what());
+      }
+    }
+    co_await sleep_for(1s);
+  }
+  if (replica_.path.failure() || !disk_.is_unchecked(range)) co_return;
+  protection_.note_use(range);
+  if (!replica_.path.is_alone()) co_return;
+  // It counts as a lone write, so that even a later process opens a gap from before it.
+  if (!replica_.ledger.dirty().any()) replica_.ledger.mark_dirty({range.offset, 1});
+  co_await replica_.ledger.get_ahead();
 }
 
 // Sets `damage_` if something is left.
@@ -275,15 +374,24 @@ void OriginWork::put_off(Range range, Error reason) {
   if (!damage_ || is_missing_from_history(*damage_)) damage_ = std::move(reason);
 }
 
-// Throws while the damage may yet pass. A store that runs without its disk lacks everything, but nothing is
-// shipped to one. So the last try follows a commit.
+// Throws while the damage may yet pass.
 Task<> OriginWork::outwait_damage() {
+  if (!has_outlasted_patience()) throw Error(damage_.value());
+  co_await await_commit();
+  co_await compare_all();
+}
+
+bool OriginWork::has_outlasted_patience() {
   damaged_since_ = std::min(damaged_since_, now());
-  if (now() - damaged_since_ < kPatienceWithDamage) throw Error(damage_.value());
+  return now() - damaged_since_ >= kPatienceWithDamage;
+}
+
+// A store that runs without its disk lacks everything, but nothing is shipped to one. So the last try follows
+// a commit.
+Task<> OriginWork::await_commit() {
   co_await protection_.resend(std::vector(1, Range{0, std::min<uint64_t>(disk_.size(), kDigestBlock)}));
   const AwaitCommitRequest request{replica_.name.group, protection_.volume()};
   co_await replica_.host.cluster.call_any(request, 2 * kPatience, Lane::kBulk);
-  co_await compare_all();
 }
 
 // A range leaves the map before it is overwritten. So one that is still there after it was read is as it
@@ -321,6 +429,7 @@ Task<> OriginWork::check_ranges(std::vector<Range> ranges) {
     co_await disk_.map().commit(std::move(change));
   };
   DigestVolumeRequest request = request_for(std::move(ranges));
+  request.wants_long_sums = true;
   co_await read_digests(replica_.host.cluster, std::move(request), use);
   if (disk_.map()->sums.size() > kMostSums) co_await check_sums();
 }

@@ -19,6 +19,11 @@ class OriginWork {
   Task<> start();
   Task<> stop();
 
+  // Returns once a client may read the range, or the disk has failed its check. What history can never supply
+  // may have no other copy than the disk, so that is read unchecked, and the log is told. So is anything
+  // without the cluster, once an operator has consented.
+  Task<> check_before_read(Range range);
+
  private:
   using Pass = std::function<Task<>(std::vector<Range> pending)>;
 
@@ -32,9 +37,12 @@ class OriginWork {
   Task<> fill_span(Range span);
   Task<> fill_ranges(std::vector<Range> ranges);
   Task<> check();
+  void refute(const Difference& difference);
   Task<> compare_all();
   void put_off(Range range, Error reason);
   Task<> outwait_damage();
+  bool has_outlasted_patience();  // With damage, which has just been met.
+  Task<> await_commit();
   Task<> check_ranges(std::vector<Range> ranges);
   Task<> check_sums();
   Task<> drop_shown_by_digests(std::vector<OverwrittenSum>& sums);
@@ -46,7 +54,9 @@ class OriginWork {
   OriginNote& note_;
   std::optional<Error> damage_;
   Instant damaged_since_ = Instant::max();
-  RangeSet put_off_;  // What this round of the check could not compare.
+  RangeSet put_off_;         // What this round of the check could not compare.
+  RangeSet beyond_history_;  // Reads no longer wait for these.
+  bool is_stopped_ = false;
   Semaphore checking_sums_{1};
   Scope working_;
 };

@@ -8,6 +8,7 @@ namespace {
 using Sum = Overwritten::Sum;
 
 constexpr Duration kPatience = 2min;
+constexpr Duration kPauseAfterDamage = 2s;
 constexpr size_t kReadsAtOnce = 8;
 constexpr uint64_t kLongestRead = kMiB;
 
@@ -48,19 +49,32 @@ Task<bool> history_has(Replica& replica, VolumeId volume, std::span<const Sum> s
   });
 }
 
-Task<> check(Replica& replica, Protection& protection, std::vector<Sum> sums) {
+// Objects that are missing may only be away, so a comparison outwaits them once. Gives nothing if history
+// cannot tell.
+Task<std::optional<bool>> ask_history(Replica& replica, VolumeId volume, std::span<const Sum> sums,
+                                      Instant& damaged_since) {
+  for (;;) {
+    try {
+      co_return co_await history_has(replica, volume, sums);
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kNotRetained) co_return std::nullopt;
+      if (error.code() != ErrorCode::kDamaged) throw;
+    }
+    damaged_since = std::min(damaged_since, now());
+    if (now() - damaged_since >= kPatience) co_return std::nullopt;
+    co_await sleep_for(kPauseAfterDamage);
+  }
+}
+
+Task<> check(Replica& replica, Protection& protection, std::vector<Sum> sums, Instant& damaged_since) {
   const std::vector<std::span<const Sum>> reads = plan_reads(sums);
   std::optional<Range> wrong;
   std::optional<Range> unknown;
   co_await parallel_for(reads.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
     if (wrong) co_return;
-    try {
-      if (!co_await history_has(replica, protection.volume(), reads[index]))
-        wrong = reads[index].front().range;
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kDamaged) throw;
-      unknown = reads[index].front().range;
-    }
+    const std::optional<bool> has =
+        co_await ask_history(replica, protection.volume(), reads[index], damaged_since);
+    if (has != true) (has ? wrong : unknown) = reads[index].front().range;
   });
   if (!wrong && !unknown) co_return;
   spdlog::warn("{}: what its primary held near offset {} {} its history", replica.name.text(),
@@ -76,8 +90,9 @@ Task<> check(Replica& replica, Protection& protection, std::vector<Sum> sums) {
 
 Task<> compare_overwritten(Replica& replica, Protection& protection) {
   co_await replica.path.settle();
+  Instant damaged_since = Instant::max();
   co_await replica.ledger.overwritten().drain(
-      [&](std::vector<Sum> sums) { return check(replica, protection, std::move(sums)); });
+      [&](std::vector<Sum> sums) { return check(replica, protection, std::move(sums), damaged_since); });
 }
 
 }  // namespace varve::splitter

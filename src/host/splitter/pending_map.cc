@@ -115,6 +115,8 @@ Task<bool> PendingMap::load(uint64_t map) {
 }
 
 Task<> PendingMap::discard() {
+  while (!waiting_.empty()) co_await deliver(waiting_.back().get(), Promise<>());
+  const auto turn = co_await appending_.acquire();
   pending_ = {};
   file_.reset();
   co_await disk_.remove(name_);
@@ -143,6 +145,7 @@ Task<bool> PendingMap::commit_or_keep(PendingChange change) {
 Task<> PendingMap::keep_writing() {
   while (true) {
     while (waiting_.empty()) co_await wanted_.wait();
+    const auto turn = co_await appending_.acquire();
     PendingChange change = std::exchange(next_, {});
     const std::vector<Promise<>> waiting = std::exchange(waiting_, {});
     std::exception_ptr failure;

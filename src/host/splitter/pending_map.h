@@ -50,10 +50,11 @@ class PendingMap {
  public:
   PendingMap(Disk& disk, std::string name);
 
-  // No change may be under way during these three.
+  // No change may be under way during these two.
   Task<> create(uint64_t map, std::vector<Range> ranges, bool are_begun = false);
   Task<bool> load(uint64_t map);  // False if it is lost.
-  Task<> discard();
+
+  Task<> discard();  // Once the changes that are under way have ended.
 
   // Returns once it is durable. If it throws, only a restart may still find it made.
   Task<> commit(PendingChange change);
@@ -75,6 +76,7 @@ class PendingMap {
   std::unique_ptr<File> file_;  // Null unless it ends at `end_` with a whole entry.
   uint64_t end_ = 0;
   bool is_file_behind_ = false;
+  Semaphore appending_{1};
   PendingChange next_;  // Changes that wait together share an entry.
   std::vector<Promise<>> waiting_;
   Signal wanted_;

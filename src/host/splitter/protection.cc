@@ -41,19 +41,24 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
+  // The last process may have read unchecked bytes while it was alone.
+  has_used_unchecked_ = note_.ahead && !note_.origin.is_new && replica_.origin.checks_reads();
   recall_right_to_bypass();
   if (opener_.lineage().is_in_question()) note_.forbid_going_alone();
   begin_looking();
   life_.spawn(live());
   while (!is_serving() && !replica_.path.failure()) co_await changed_.wait();
-  if (const auto& failure = replica_.path.failure()) throw Error(*failure);
+  if (replica_.path.failure()) throw co_await wait_for_failure();
 }
 
 Task<> Protection::glance() { return changed_.wait_for(replica_.host.cluster.beat().until_next(kGlance)); }
 
 Task<Error> Protection::wait_for_failure() {
   while (true) {
-    if (const auto& failure = replica_.path.failure()) co_return *failure;
+    if (const std::optional<Error> failure = replica_.path.failure()) {
+      co_await noting_failure_.join();
+      co_return *failure;
+    }
     co_await changed_.wait_for(replica_.host.cluster.beat().until_next(1s));  // Or the next look tells it.
   }
 }
@@ -86,7 +91,7 @@ Task<> Protection::live() {
     // Writes name their volume by a number, which a log that has lost it may have given to another. The next
     // attachment asks by name.
     if (error && error->code() == ErrorCode::kFenced && log_) {
-      note_.forbid_going_alone();
+      if (note_.forbid_going_alone()) replica_.ledger.begin_save();
       error.reset();
     }
     leave();
@@ -109,6 +114,9 @@ Task<bool> Protection::try_again_after(Error error) {
     if (passes && !is_serving()) passes = co_await opener_.lineage().may_pass_through();
     if (passes) {
       awaits_word_ = had_ended && error.code() == ErrorCode::kUnavailable;
+      // A deleted group takes the point along.
+      if (!had_ended && error.code() == ErrorCode::kNotFound && replica_.origin.is_checking())
+        replica_.origin.abandon_check();
       co_await end_protection();
       co_return false;
     }
@@ -187,6 +195,7 @@ Task<> Protection::join() {
   opener_.spend();
   replica_.host.establish();
   if (!replica_.is_reconciled()) {
+    co_await check_before_following(in_doubt);
     // Full journals hold the step up as they do any write.
     Task<> following = follow_primary(replica_, *log_, view, in_doubt);
     if (may_start_alone())
@@ -211,6 +220,8 @@ Task<> Protection::join() {
     if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
   }
   if (unreported_bypass()) throw Error(ErrorCode::kUnavailable, "the cluster was bypassed meanwhile");
+  if (path.is_alone() && has_used_unchecked_ && promised_.used_only_checked)
+    throw Error(ErrorCode::kUnavailable, "its disk was read unchecked meanwhile");
   note_.went_alone.reset();
   path.log_to(*log_);
   note_acknowledged();
@@ -265,17 +276,21 @@ void Protection::leave() {
 
 void Protection::fail(const Error& reason) {
   replica_.path.fail(reason);
-  changed_.notify();
   // Its history is no longer this primary's business, so a later start must ask the cluster first.
-  note_.forbid_going_alone();
-  if (is_serving()) budget_.spawn(deliver(replica_.ledger.save(), Promise<>()));
+  // A start that was given the wrong disk leaves the note of the right one as it is.
+  const bool is_refused_by_log = reason.code() == ErrorCode::kDenied || reason.code() == ErrorCode::kFenced;
+  if (is_refused_by_log) note_.has_ended = false;  // Or else the next outage would let it pass through.
+  if (note_.forbid_going_alone() || is_serving() ||
+      (is_refused_by_log && !replica_.has_another_primary && !note_.sessions.empty()))
+    noting_failure_.spawn(replica_.ledger.try_to_save());
+  changed_.notify();
 }
 
 Task<> Protection::stop() {
   WritePath& path = replica_.path;
   life_.cancel();
   resending_.cancel();
-  if (!is_serving() || path.failure()) co_return;
+  if (!is_serving() || path.failure()) co_return co_await noting_failure_.join();
   if (path.passes_through()) co_return;
   bool log_answers = path.logging_period().has_value();
   try {

@@ -66,9 +66,8 @@ class Protection {
   Task<> until_log_answers();
   void go_alone();
 
-  // Call it before a client reads the primary. While it `minds_reads`, none may read past it.
-  void note_read(Range range);
-  bool minds_reads() const;
+  // Call it before a client or the log is given the primary's bytes.
+  void note_use(Range range);
 
   VolumeId volume() const { return opener_.volume(); }
   Session session() const { return opener_.session(); }
@@ -121,6 +120,7 @@ class Protection {
   Task<> keep_looking();
   void report_check();
   void note_copy_of_unchecked();
+  Task<> check_before_following(std::vector<Range> ranges);
   Task<> send_check(Acknowledged acknowledged);
   Task<> save_and_serve();
   void lapse(std::optional<Timestamp> heard_before_bypass = {});
@@ -166,6 +166,7 @@ class Protection {
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;
+  Scope noting_failure_;
   Scope life_;
   Scope budget_;
 };

@@ -1,4 +1,5 @@
 // Protection's part in a bypass. bypass.cc decides for the whole group.
+#include "host/splitter/bypass_marks.h"
 #include "host/splitter/protection.h"
 #include "stored/format/bypass_rule.h"
 
@@ -31,6 +32,7 @@ Task<> Protection::until_log_answers() {
 }
 
 void Protection::go_alone() {
+  replica_.host.bypasses.rights->put(doubt_mark(replica_));
   if (!takes_writes()) return;
   if (!note_.went_alone) note_.went_alone = replica_.clean_now();
   replica_.ledger.begin_save();  // The first write waits for it.
@@ -65,25 +67,29 @@ Timestamp Protection::no_bypass_until() const {
   return std::max(replica_.clean_now().in_log, log_->progress().time) + kWaitBeforeBypass;
 }
 
-uint64_t Protection::mark_of_right() const {
-  return checksum(
-      as_view(fmt::format("{} {} {}", replica_.primary.boot(), note_.group, replica_.name.volume)));
-}
+uint64_t Protection::mark_of_right() const { return right_mark(replica_); }
 
-// A state directory may have gone back to before the right was given up. The mark cannot have.
+// A state directory may have gone back to before the right was given up, or was used. The marks cannot have.
 void Protection::recall_right_to_bypass() {
+  BootMarks& marks = *replica_.host.bypasses.rights;
   may_have_noted_bypass_ = note_.may_bypass;
-  if (!replica_.host.bypasses.rights->has(mark_of_right())) note_.may_bypass = false;
+  if (marks.has(mark_of_right())) return;
+  if (note_.may_bypass || (note_.is_written_through && !note_.stopped)) marks.put(doubt_mark(replica_));
+  note_.may_bypass = false;
 }
 
 void Protection::allow_bypass() {
+  BootMarks& marks = *replica_.host.bypasses.rights;
   note_.may_bypass = may_have_noted_bypass_ = true;
-  replica_.host.bypasses.rights->put(mark_of_right());
+  marks.put(mark_of_right());
+  // An order may have come since that vouch was sent.
+  if (history_ == History::kAwaitsCopy || !unreported_bypass()) marks.erase(doubt_mark(replica_));
 }
 
 Task<> Protection::forbid_bypass() {
   note_.may_bypass = false;
   replica_.host.bypasses.rights->erase(mark_of_right());
+  replica_.host.bypasses.rights->erase(doubt_mark(replica_));
   if (may_have_noted_bypass_) co_await replica_.ledger.save();
   may_have_noted_bypass_ = false;
 }

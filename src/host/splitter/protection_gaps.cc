@@ -46,6 +46,7 @@ bool Protection::admit_differences(VolumeView& view) {
 void Protection::open_gap() {
   if (!log_) return;
   lapse();
+  note_copy_of_unchecked();  // One that is running takes it up.
   history_ = History::kAwaitsCopy;
 }
 
@@ -58,6 +59,7 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   const OriginDisk& origin = replica_.origin;
   details.is_unchecked = origin.is_checking();
   details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
+  details.checked_each_read = !note_.origin.is_verified;
   details.abandons_check = origin.stage() == OriginStage::kAbandoned;
   details.unfilled_disk = origin.is_filling() ? origin.disk_id() : 0;
   if (const Origin& point = note_.origin.point; note_.origin.is_new && !note_.origin.has_own_writes &&
@@ -201,6 +203,7 @@ Task<> Protection::grow_over(Range data, uint64_t size) {
 
 Task<> Protection::resend(std::vector<Range> ranges) {
   co_await wait_until_mirrored();
+  for (const Range& range : ranges) note_use(range);
   const Promise<> sent;
   resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
     const Defer cut_short([&] {

@@ -20,6 +20,8 @@ constexpr Duration kReportCheckEvery = 1s;
 constexpr size_t kLooksAtOnce = 32;
 constexpr Duration kLongestBetweenLooks = 2s;
 
+constexpr size_t kComparedAtOnce = 32;
+
 }  // namespace
 
 void Protection::begin_looking() {
@@ -164,13 +166,9 @@ void Protection::report_check() {
   reporting_.spawn(deliver(report(*this, replica_.path.take_report()), Promise<>()));
 }
 
-bool Protection::minds_reads() const {
-  return replica_.origin.is_checking() && !note_.origin.is_verified && !has_used_unchecked_;
-}
-
 // The log hears of it before any write that may follow from it: at once, or by the next attachment's vouch.
-void Protection::note_read(Range range) {
-  if (!minds_reads() || replica_.origin.map()->ranges.parts_in(range).empty()) return;
+void Protection::note_use(Range range) {
+  if (has_used_unchecked_ || !replica_.origin.is_unchecked(range)) return;
   has_used_unchecked_ = true;
   if (!log_) return;
   const Checked checked{
@@ -180,8 +178,18 @@ void Protection::note_read(Range range) {
 
 // What is copied from the disk enters history as it is.
 void Protection::note_copy_of_unchecked() {
+  if (!replica_.origin.checks_reads()) return;
   const DirtyMap& dirty = replica_.ledger.dirty();
-  for (auto run = dirty.next(0); run && minds_reads(); run = dirty.next(run->end())) note_read(*run);
+  for (auto run = dirty.next(0); run && !has_used_unchecked_; run = dirty.next(run->end())) note_use(*run);
+}
+
+// So do the ranges that were being written at a crash. The start waits only a little for their comparison.
+Task<> Protection::check_before_following(std::vector<Range> ranges) {
+  if (!replica_.origin.checks_reads() || replica_.ledger.dirty().any() || note_.ahead) co_return;
+  const auto compare = [&](size_t index) { return replica_.origin.compare_now(ranges[index]); };
+  co_await deliver(with_timeout(patience() / 2, "", parallel_for(ranges.size(), kComparedAtOnce, compare)),
+                   Promise<>());
+  for (const Range& range : ranges) note_use(range);
 }
 
 // The record is appended at once, and the task ends when it is saved.

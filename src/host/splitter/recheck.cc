@@ -150,9 +150,14 @@ Task<> Rechecker::compare_next_span() {
   const bool is_retry = !comparison.unread.empty() && comparison.reached >= replica_.primary.size();
   const Range span = is_retry ? comparison.unread : Range{comparison.reached, kSpan};
   status_ = {.progress = span.offset};
-  const VerifyOptions options{
-      .repair = true, .span = span.length, .yields = [this] { return waiters_ == 0; }};
+  VerifyOptions options{.repair = true, .span = span.length, .yields = [this] { return waiters_ == 0; }};
   Range unread = co_await verify(replica_, protection_, options, status_);
+  // Among many blocks that differ, one may match 32 bits by chance.
+  if (status_.bytes > 0) {
+    status_ = {.progress = span.offset};
+    options.wants_long_sums = true;
+    unread = co_await verify(replica_, protection_, options, status_);
+  }
   if (!is_retry) unread = hull_of(unread, comparison.unread);
   const uint64_t reached = is_retry ? comparison.reached : status_.progress;
   const auto is_outdated = [&] {

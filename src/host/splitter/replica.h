@@ -11,6 +11,7 @@ namespace varve::splitter {
 // What needs an operator on the host, the most pressing first.
 enum class Trouble : uint8_t {
   kRollback,
+  kWrongDisk,
   kUnnamed,
   kFill,
   kCopy,
@@ -70,6 +71,11 @@ class Replica {
   // It is logged, and the cluster's status shows the most pressing. An empty text ends it.
   void note_trouble(Trouble kind, std::string text);
   std::string trouble() const { return troubles_.empty() ? "" : troubles_.begin()->second; }
+
+  // No client gets a disk that has failed its check. Its copy goes on, so that history has all of its writes.
+  void withhold_disk();
+  void release_disk();
+  void require_right_disk() const;
 
   // The primary will be written with no record of where.
   void give_up_history();

@@ -30,8 +30,13 @@ Task<> Replica::open() {
         noted.primary == primary.identity() && primary.use_only(noted.resizing_to.value_or(noted.size));
     ledger.resize(primary.size());
   }
-  co_await origin.open();
   Note& note = ledger.note();
+  const bool checked_reads = note.origin.stage == OriginStage::kChecking && !note.origin.is_verified;
+  co_await origin.open();
+  // Without its map, nothing tells the application's bytes from those that the disk came with.
+  if (checked_reads && !note.origin.is_new && origin.stage() == OriginStage::kAbandoned)
+    note.refuted_at = std::max(note.clean.in_log, Timestamp(1ns));
+  if (note.refuted_at) host.supersedes_until >= *note.refuted_at ? release_disk() : withhold_disk();
   // Release 0.3.0 stored only the first line of an identity.
   if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();
   if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);

@@ -206,7 +206,7 @@ Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
 Task<bool> Rollback::has_log_lost_records() {
   const VolumeView view = co_await describe_volume(replica_);
   co_return !protection_.is_protected() || view.state.phase != VolumePhase::kProtected ||
-      object_to_log(note_, view, true).has_value();
+      object_while_running(replica_.ledger, view).has_value();
 }
 
 // Returns whether it has told the log that the part is done.
@@ -221,6 +221,7 @@ Task<bool> Rollback::do_part(RollbackPart part) {
     co_await note_beginning(token);
     note_.rolling_back_to.reset();
     note_.rolled_back = {token, part.token};
+    replica_.release_disk();
     co_await replica_.ledger.save();
   }
   // The log has forgotten which other volumes had a part, so nothing would wait for them.

@@ -1,6 +1,7 @@
 #include "host/splitter/session_opener.h"
 
 #include "base/util/units.h"
+#include "host/splitter/bypass_marks.h"
 #include "protocol/attachment.h"
 #include "protocol/orders.h"
 
@@ -84,7 +85,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
                         .replaces = current,
                         .lineage = note_.lineage,
                         .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
-                        .last_seen = note_.clean.in_log,
+                        .last_seen = may_have_forgotten_bypass(replica_) ? Timestamp{} : note_.clean.in_log,
                         .state_id = replica_.host.bypasses.process_id(),
                         .origin_change = replica_.origin_change};
   for (const std::string& other : view.named_with) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "host/splitter/known_nodes.h"
 #include "protocol/timeouts.h"
 
 namespace varve::splitter {
@@ -51,10 +52,8 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
     if (options.named.empty()) host_.named.push_back(name);
     volumes_.emplace_back(host_, name, *primary);
     ++host_.volumes_in[name.group];
-    if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {
-      freezers_.try_emplace(name.group, state, name.group, hooks->second, options.shell,
-                            [this] { return std::ranges::any_of(volumes_, &Volume::is_stalled); });
-    }
+    freezers_.try_emplace(name.group, state, name.group, options.hooks, options.read_hooks, options.shell,
+                          [this] { return std::ranges::any_of(volumes_, &Volume::is_stalled); });
   }
 }
 
@@ -63,6 +62,7 @@ Task<> Splitter::start(Instant began) {
   starting_ = volumes_.size();
   for (Volume& volume : volumes_) running_.spawn(run(volume));
   running_.spawn(keep_hearing_of_nodes(host_));
+  running_.spawn(remember_nodes(host_.state, host_.cluster));
   for (const Instant deadline = began + kWaitForAll; starting_ > 0 && now() < deadline;)
     co_await changed_.wait_for(deadline - now());
   while (starting_ > 0 && started_ == 0) co_await changed_.wait();
@@ -81,8 +81,7 @@ Task<> Splitter::run(Volume& volume) {
   on_start_(name);
   ++started_;
   changed_.notify();
-  const auto freezer = freezers_.find(volume.name().group);
-  const OrderTaker orders(host_.cluster, volume, freezer == freezers_.end() ? nullptr : &freezer->second);
+  const OrderTaker orders(host_.cluster, volume, freezers_.at(volume.name().group));
   const Error reason = co_await volume.wait_for_failure();
   on_failure_(name, reason.what());
   give_up(Error(ErrorCode::kFailed, "stopped serving {}: {}", name, reason.what()));

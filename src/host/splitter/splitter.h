@@ -21,7 +21,8 @@ struct SplitterOptions {
   std::vector<ProtectedVolume> volumes;
   uint64_t copy_rate = kDefaultCopyRate;  // For all first copies and resyncs. Zero for no limit.
   uint64_t copy_head_start = 512 * kMiB;  // What first copies may have unshipped, however slowly it drains.
-  std::map<std::string, Hooks> hooks;     // By group.
+  GroupHooks hooks;
+  ReadHooks read_hooks;
   Shell shell;
   std::shared_ptr<BootMarks> boot_marks = marks_in_memory();
   // Volumes that an older splitter served until this process ended it. They have every acknowledged write.

@@ -79,7 +79,8 @@ class Verification {
             .volume = protection_.volume(),
             .at = replica_.path.saved_position(),
             .ranges = std::move(ranges),
-            .check = options_.check};
+            .check = options_.check,
+            .wants_long_sums = options_.wants_long_sums};
   }
 
   Task<> check(const Digests& reply, std::function<void(Range)> differs) {
@@ -165,7 +166,7 @@ class Verification {
   // A gap may have opened of which this splitter has not heard yet.
   Task<> require_no_known_loss() {
     const VolumeView view = co_await describe_volume(replica_);
-    if (const auto objection = object_to_log(replica_.ledger.note(), view, true))
+    if (const auto objection = object_while_running(replica_.ledger, view))
       throw Error(ErrorCode::kFailed, "{}: `varve wait --protected`, and try again", objection->text);
   }
 
@@ -238,6 +239,12 @@ Task<> compare_and_resend(Replica& replica, Protection& protection, std::vector<
 Task<VolumeView> describe_volume(Replica& replica) {
   const DescribeVolumeRequest request{.volume = replica.name.volume};
   co_return co_await replica.host.cluster.call_leader(replica.name.group, request, kPatience);
+}
+
+std::optional<Objection> object_while_running(Ledger& ledger, const VolumeView& view) {
+  Note note = ledger.note();
+  note.acknowledged = std::max(note.acknowledged, std::min(ledger.noted(), view.state.noted));
+  return object_to_log(note, view, true);
 }
 
 Task<> report_equal(Replica& replica, Protection& protection, Timestamp began, bool has_read_data) {

@@ -19,6 +19,8 @@ struct VerifyOptions {
 
   // While this holds, it leaves the primary and the downlink to others for part of the time.
   std::function<bool()> yields;
+
+  bool wants_long_sums = false;  // As in DigestVolumeRequest.
 };
 
 // Begins at `status.progress`, and fills in `status` as it goes. The log is told of whatever it finds.
@@ -32,6 +34,9 @@ std::string describe_unread(Range unread);
 Task<> compare_and_resend(Replica& replica, Protection& protection, std::vector<Range> ranges);
 
 Task<VolumeView> describe_volume(Replica& replica);
+
+// As object_to_log(), for a volume that is running. Its note may then be behind what it has told the log.
+std::optional<Objection> object_while_running(Ledger& ledger, const VolumeView& view);
 
 // Tells the log that a comparison has covered the whole volume, and has left no difference.
 Task<> report_equal(Replica& replica, Protection& protection, Timestamp began, bool has_read_data);

@@ -64,39 +64,53 @@ void Volume::require_service() const {
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
 }
 
+void Volume::require_readable() const {
+  require_service();
+  replica_.require_right_disk();
+}
+
 void Volume::require_no_clients(std::string_view action) const {
   if (clients_ > 0)
     throw Error(ErrorCode::kFailed, "cannot {} it while a client is connected: disconnect it first", action);
 }
 
 void Volume::on_connect() {
-  require_service();
+  require_readable();
   rollback_.require_none();
   if (shrinking_) throw Error(ErrorCode::kDenied, "{} is being resized", name().text());
   ++clients_;
 }
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {
-  require_service();
-  protection_.note_read({offset, length});
-  return replica_.primary.read(offset, length);
+  require_readable();
+  return replica_.origin.checks_reads() ? check_and_read({offset, length})
+                                        : replica_.primary.read(offset, length);
+}
+
+Task<Bytes> Volume::check_and_read(Range range) {
+  co_await origin_work_.check_before_read(range);
+  require_readable();
+  co_return co_await replica_.primary.read(range.offset, range.length);
 }
 
 Task<> Volume::write(uint64_t offset, Bytes content) {
+  replica_.require_right_disk();
   return replica_.path.begin_and_wait({make_write(offset, std::move(content))});
 }
 
 bool Volume::begin_write(uint64_t offset, const Bytes& content, const nbd::Ticket& ticket) {
+  replica_.require_right_disk();
   replica_.path.begin({make_write(offset, content)}, ticket);
   return true;
 }
 
 std::shared_ptr<const nbd::Source> Volume::source() {
-  require_service();
-  return protection_.minds_reads() ? nullptr : replica_.primary.source();
+  require_readable();
+  return replica_.origin.checks_reads() ? nullptr : replica_.primary.source();
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
+  replica_.require_right_disk();
   return replica_.path.submit({make_zero(offset, length), keep_allocated});
 }
 
@@ -108,9 +122,8 @@ Task<> Volume::flush() {
 }
 
 Task<std::vector<nbd::Extent>> Volume::extents(uint64_t offset, uint64_t length) {
-  require_service();
-  protection_.note_read({offset, length});
-  return replica_.primary.extents({offset, length}, kMaxExtents);
+  require_readable();
+  return replica_.origin.known_extents({offset, length}, kMaxExtents);
 }
 
 Task<> Volume::carry_out(const Order& order, OrderStatus& status) {

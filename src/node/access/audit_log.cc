@@ -46,8 +46,9 @@ Task<> record_in_etcd(Kv& kv, Identity who, std::string action, std::string deta
   co_await kv.commit({.changes = {{key_for(entry), encode(entry)}}});
 }
 
-AuditLog::AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server)
-    : self_(std::move(self)), kv_(kv), disk_(disk) {
+AuditLog::AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server,
+                   std::function<Timestamp()> cluster_time)
+    : self_(std::move(self)), kv_(kv), disk_(disk), cluster_time_(std::move(cluster_time)) {
   server.handle<ReadAuditRequest>({Role::kAdmin, Role::kNode},
                                   [this](auto, auto request) { return read(request.newest); });
   server.handle<RecordAuditRequest>(
@@ -66,7 +67,7 @@ std::string AuditLog::add(Identity who, std::string action, std::string detail) 
     if (letter < ' ' || letter > '~') letter = '?';
   }
   spdlog::info("audit: {} ({}): {} {}", who.name, role_name(who.role), action, detail);
-  const AuditEntry entry{runtime().wall_time(), std::move(who), self_, std::move(action), std::move(detail)};
+  const AuditEntry entry{cluster_time_(), std::move(who), self_, std::move(action), std::move(detail)};
   const std::string key = key_for(entry);
   pending_[key] = entry;
   return key;

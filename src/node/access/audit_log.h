@@ -15,7 +15,7 @@ Task<> record_in_etcd(Kv& kv, Identity who, std::string action, std::string deta
 
 class AuditLog {
  public:
-  AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server);
+  AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server, std::function<Timestamp()> cluster_time);
 
   // Waits only briefly for etcd, so that its outage blocks no restore. The entry then waits on the disk.
   Task<> record(Identity who, std::string action, std::string detail);
@@ -31,6 +31,7 @@ class AuditLog {
   NodeName self_;
   Kv& kv_;
   Disk& disk_;
+  std::function<Timestamp()> cluster_time_;
   std::map<std::string, AuditEntry> pending_;  // By their keys, so storing one twice does no harm.
   uint64_t saves_wanted_ = 1;
   uint64_t saves_made_ = 0;

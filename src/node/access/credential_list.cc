@@ -42,6 +42,13 @@ const Credential* find_in(const Credentials& all, std::string_view id) {
   return found == all.end() ? nullptr : &found->second;
 }
 
+bool is_renewal_of(const Credentials& all, const Credential& certificate, std::string_view id) {
+  const Credential* renewal = &certificate;
+  for (size_t left = all.size(); renewal != nullptr && renewal->renews != id && left > 0; --left)
+    renewal = find_in(all, renewal->renews);
+  return renewal != nullptr && renewal->renews == id;
+}
+
 void check_id(const std::string& id) {
   if (id.empty() || id.size() > 64 || id.find_first_not_of("0123456789ABCDEF") != std::string::npos) {
     throw Error(ErrorCode::kUsage, "a credential's id is upper-case hex");
@@ -102,6 +109,37 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all) {
 
 bool is_revoked_in(const Credentials& all, const Identity& holder) {
   return is_holder_revoked(holder, [&](std::string_view id) { return find_in(all, id); });
+}
+
+void require_renewable(const Credentials& all, const std::string& pem) {
+  const CertificateFacts facts = inspect_certificate(pem);
+  // Otherwise an older copy of the config would undo the revocation of its renewal.
+  const bool has_revoked_renewal = std::ranges::any_of(std::views::values(all), [&](const Credential& each) {
+    return each.revoked && is_renewal_of(all, each, facts.serial);
+  });
+  if (has_revoked_renewal || is_revoked_in(all, {.name = facts.subject.name, .serial = facts.serial})) {
+    throw Error(ErrorCode::kDenied,
+                "that certificate, or a renewal of it, was revoked. To trust {} again, add --trust-again",
+                facts.subject.name);
+  }
+}
+
+std::vector<Credential> entries_for(const RecordCertificateRequest& request, bool is_self_listed) {
+  const CertificateFacts facts = inspect_certificate(request.certificate);
+  const auto role = parse_role(facts.subject.role);
+  if (!role) throw Error(ErrorCode::kUsage, "the certificate of {} has no Varve role", facts.subject.name);
+  std::vector<Credential> entries = {
+      {.id = facts.serial,
+       .holder = {*role, facts.subject.name},
+       .expires = facts.expires,
+       .self_listed = is_self_listed ? std::optional(facts.issued) : std::nullopt,
+       .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial}};
+  if (!request.for_etcd.empty()) {
+    const CertificateFacts other = inspect_certificate(request.for_etcd);
+    entries.push_back(
+        {other.serial, CredentialKind::kEtcd, {*role, facts.subject.name, facts.serial}, other.expires});
+  }
+  return entries;
 }
 
 CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
@@ -171,6 +209,10 @@ void CredentialList::keep_in(Bucket bucket, const std::string& authority) {
   archive_.emplace(kv_, known_, bucket, inspect_certificate(authority).serial, has_adopted);
 }
 
+void CredentialList::keep_on(Disk& disk, const std::string& authority) {
+  tasks_.spawn(keep_revocations_on(disk, kv_, known_, inspect_certificate(authority).serial));
+}
+
 Task<> CredentialList::wait_until_loaded() { return known_.wait_until_loaded(); }
 
 bool CredentialList::is_revoked(const Credential& listed) const {
@@ -187,14 +229,7 @@ bool CredentialList::is_shut_out(const Identity& peer) const {
   if (is_person && peer.name != kFounder && archive_ && archive_->may_lack_some() &&
       find(peer.serial) == nullptr)
     return true;
-  return is_revoked(peer) || (is_person && peer.expires < runtime().wall_time());
-}
-
-bool CredentialList::is_renewal_of(const Credential& certificate, std::string_view id) const {
-  const Credential* renewal = &certificate;
-  for (size_t left = known_.all().size(); renewal != nullptr && renewal->renews != id && left > 0; --left)
-    renewal = known_.find(renewal->renews);
-  return renewal != nullptr && renewal->renews == id;
+  return is_revoked(peer) || (is_person && peer.expires < cluster_time_());
 }
 
 // A renewal carries a token on, so that Prometheus does not lose its own with an administrator's old
@@ -206,7 +241,7 @@ bool CredentialList::has_live_maker(const Credential& token) const {
   if (maker.expires >= time) return true;
   const auto is_of_maker = [&](const Credential& certificate) {
     // Release 0.2.0 did not record a token's maker.
-    return maker.serial.empty() || is_renewal_of(certificate, maker.serial);
+    return maker.serial.empty() || is_renewal_of(known_.all(), certificate, maker.serial);
   };
   bool is_listed = false;
   for (const auto& [id, each] : known_.all()) {
@@ -236,36 +271,20 @@ Task<> CredentialList::record(Credential credential) {
 
 Task<> CredentialList::record_certificate(RecordCertificateRequest request, bool is_own) {
   const CertificateFacts facts = inspect_certificate(request.certificate);
-  const auto role = parse_role(facts.subject.role);
-  if (!role) throw Error(ErrorCode::kUsage, "the certificate of {} has no Varve role", facts.subject.name);
-  co_await record({.id = facts.serial,
-                   .holder = {*role, facts.subject.name},
-                   .expires = facts.expires,
-                   .self_listed = is_own ? std::optional(facts.issued) : std::nullopt,
-                   .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial});
-  if (!request.for_etcd.empty()) {
-    const CertificateFacts other = inspect_certificate(request.for_etcd);
-    co_await record(
-        {other.serial, CredentialKind::kEtcd, {*role, facts.subject.name, facts.serial}, other.expires});
-  }
+  const std::vector<Credential> entries = entries_for(request, is_own);
+  for (const Credential& entry : entries) co_await record(entry);
   const Credential* listed = known_.find(facts.serial);
   if (is_own && (listed == nullptr || !listed->in_service))
-    co_await put_in_service(kv_, {*role, facts.subject.name}, facts.serial);
+    co_await put_in_service(kv_, entries.front().holder, facts.serial);
 }
 
 Task<> CredentialList::require_not_revoked(std::string pem) {
   const CertificateFacts facts = inspect_certificate(pem);
   co_await known_.refresh(facts.serial);
   co_await known_.refresh(id_of_name(facts.subject.name));
-  // Otherwise an older copy of the config would undo the revocation of its renewal.
-  const bool has_revoked_renewal = std::ranges::any_of(
-      std::views::values(known_.all()),
-      [&](const Credential& each) { return each.revoked && is_renewal_of(each, facts.serial); });
-  if (has_revoked_renewal || is_revoked(Identity{.name = facts.subject.name, .serial = facts.serial})) {
-    throw Error(ErrorCode::kDenied,
-                "that certificate, or a renewal of it, was revoked. To trust {} again, add --trust-again",
-                facts.subject.name);
-  }
+  Credentials all = known_.all();
+  for (const auto& [id, each] : heard_) merge(all, each);
+  require_renewable(all, pem);
 }
 
 Task<> CredentialList::stay_listed(std::string pem, std::string for_etcd) {

@@ -2,7 +2,7 @@
 // etcd is down. A node that cannot reach etcd learns of revocations from other nodes, and from the bucket.
 #pragma once
 
-#include "node/access/revocation_archive.h"
+#include "node/access/kept_revocations.h"
 #include "protocol/directory.h"
 
 namespace varve {
@@ -22,7 +22,7 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all);
 
 class CredentialList {
  public:
-  // Tokens expire by `cluster_time`, so that one node's wrong clock neither ends nor extends any.
+  // Credentials expire by `cluster_time`, so that one node's wrong clock neither ends nor extends any.
   // None is deleted unless `is_time_agreed`.
   CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
                  std::function<Timestamp()> cluster_time, std::function<bool()> is_time_agreed);
@@ -32,6 +32,7 @@ class CredentialList {
 
   // From now on revocations are kept there too. `authority` is the cluster's, in PEM.
   void keep_in(Bucket bucket, const std::string& authority);
+  void keep_on(Disk& disk, const std::string& authority);
   Task<> wait_for_archive();  // Until etcd has all that is kept there.
 
   // A person is also shut out once their certificate has expired.
@@ -52,7 +53,6 @@ class CredentialList {
   Task<> hear_from_bucket();
   bool is_revoked(const Credential& listed) const;
   bool is_revoked(const Identity& holder) const;
-  bool is_renewal_of(const Credential& certificate, std::string_view id) const;
   bool has_live_maker(const Credential& token) const;
   Task<> require_not_revoked(std::string pem);
   Task<> record_certificate(RecordCertificateRequest request, bool is_own);

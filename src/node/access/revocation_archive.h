@@ -1,29 +1,26 @@
-// A copy of the revocations in the bucket, so that they outlast etcd's disks.
-//
-// Each object is the whole list of the names that have had a certificate revoked, with all of those names'
-// certificates. They are numbered from 1 and never deleted. A list only grows, so any node may merge any of
-// them.
+// Keeps the revocations in the bucket too, so that they outlast etcd's disks.
 #pragma once
 
-#include <set>
-
 #include "clients/etcd/table.h"
-#include "protocol/access_messages.h"
-#include "stored/format/bucket.h"
+#include "node/access/revocation_lists.h"
 
 namespace varve {
-
-using Credentials = std::map<std::string, Credential, std::less<>>;  // By id.
-
-// A revocation is never undone. Returns whether that changes the list.
-bool merge(Credentials& list, const Credential& credential);
 
 // Those of the names that have had one revoked.
 std::vector<Credential> of_revoked_names(std::vector<Credential> all);
 
+// The same without the tokens, which end with etcd.
+std::vector<Credential> worth_keeping(const Credentials& all);
+
+// Merges them into etcd's list, and returns that.
+Task<Credentials> give_to_etcd(Kv& kv, Credentials kept);
+
+// Why people are shut out of a cluster that has been recovered. Empty if they are not.
+Task<std::string> load_doubt_of_revocations(Kv& kv);
+
 class RevocationArchive {
  public:
-  // A bucket may have served other clusters, so the objects are kept by `authority`, the serial of ours.
+  // `authority` is the serial of the cluster's.
   RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority,
                     std::function<Task<bool>()> has_adopted = {});
 
@@ -39,23 +36,12 @@ class RevocationArchive {
 
  private:
   Task<> keep_exchanging();
-  Task<> settle(bool has_read_all);
-  Task<> read_newest();
-  Task<> read_listed();
-  Task<bool> read(uint64_t number);
-  Task<> give_to_etcd(Credential credential);
-  std::string folder() const;
-  std::string key_of(uint64_t number) const;
+  Task<> settle(std::string doubt);
 
   Kv& kv_;
   Mirror<Credential>& known_;
-  Bucket bucket_;
-  std::string authority_;
+  RevocationLists lists_;
   std::function<Task<bool>()> has_adopted_;
-  uint64_t newest_ = 0;
-  Credentials kept_;  // By the objects up to that one.
-  std::set<uint64_t> unreadable_;
-  bool has_listed_ = false;
   bool is_settled_ = false;  // Some node has given etcd all that the bucket had.
   bool may_lack_some_ = false;
   Promise<> was_read_;

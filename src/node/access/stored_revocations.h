@@ -1,15 +1,18 @@
 // Follows the bucket's copy of the revocations, for a process that has no etcd. It never writes there.
 #pragma once
 
-#include "node/access/revocation_archive.h"
+#include "base/runtime/scope.h"
+#include "node/access/revocation_lists.h"
 
 namespace varve {
 
-// `authority` is the serial of the cluster's.
-std::string revocations_folder(const std::string& authority);
-std::string revocations_key(const std::string& authority, uint64_t number);
-
 bool is_revoked_in(const Credentials& all, const Identity& holder);
+
+// Throws kDenied if that certificate, or a renewal of it, is revoked.
+void require_renewable(const Credentials& all, const std::string& pem);
+
+// What the list gets for a certificate, and for the one for etcd beside it.
+std::vector<Credential> entries_for(const RecordCertificateRequest& request, bool is_self_listed);
 
 class StoredRevocations {
  public:
@@ -22,12 +25,9 @@ class StoredRevocations {
 
  private:
   Task<> look();
-  Task<bool> read(std::string key);
 
-  Bucket bucket_;
-  std::string authority_;
+  RevocationLists lists_;
   Credentials heard_;
-  uint64_t newest_ = 1;
   Instant lists_from_ = Instant::min();
   Promise<> was_read_;
   Scope tasks_;

@@ -2,8 +2,10 @@
 
 #include "base/util/names.h"
 #include "base/util/units.h"
+#include "node/access/revocation_archive.h"
 #include "node/admin/host_register.h"
 #include "node/admin/membership.h"
+#include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/burial.h"
 #include "node/history/origins.h"
@@ -17,6 +19,29 @@ std::vector<T> values_of(const Mirror<T>& mirror) {
   std::vector<T> values;
   for (const auto& [name, value] : mirror.all()) values.push_back(value);
   return values;
+}
+
+// A group could ship nothing to another cluster's bucket, and would keep this one from adopting it. A store
+// that is down is no obstacle.
+Task<> require_no_adoption_due(Bucket bucket, Owner owner, bool has_groups) {
+  if (owner.adopting && !owner.is_starting_over) {
+    require_not_superseded(owner);
+    throw Error(
+        ErrorCode::kFailed,
+        "no group is made while the bucket is being adopted. If that was cut short, run `varve adopt` again");
+  }
+  if (owner.has_had_bucket() || has_groups) co_return;
+  std::optional<Label> first;
+  try {
+    first = co_await with_timeout(3s, "asking the store", read_label(bucket, 0));
+  } catch (const Error&) {
+    co_return;
+  }
+  if (!first || first->cluster == owner.cluster) co_return;
+  throw Error(
+      ErrorCode::kFailed,
+      "no group is made, since the bucket belongs to another cluster, or to this one before it lost "
+      "etcd. Run `varve adopt` first, which brings its groups back, or use an empty bucket or prefix");
 }
 
 }  // namespace
@@ -80,6 +105,7 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     inventory.nodes = co_await with_timeout(2s, "asking etcd", load_all<NodeInfo>(parts_.kv, node_key("")));
     if (only_group.empty()) inventory.groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
     inventory.bucket_trouble = trouble_of((co_await load<Owner>(parts_.kv, std::string(kOwnerKey))).value);
+    if (only_group.empty()) inventory.doubt_of_revocations = co_await load_doubt_of_revocations(parts_.kv);
     inventory.failed_volumes = co_await load_failed_volumes(parts_.kv);
     if (!only_group.empty())
       std::erase_if(inventory.failed_volumes,
@@ -121,20 +147,26 @@ Task<Done> AdminService::create_group(GroupInfo group, Warrant warrant) {
   check_name("group", group.name);
   check_policy(group.policy);
   co_await require_nodes_for(group.policy.copies);
-  KvTransaction also = co_await free_name(parts_.kv, parts_.bucket, group.name);
-  expect_warrant(also, warrant);
-  GroupState start;
-  if (co_await parts_.kv.get(catalogue_key(group.name))) start.time = Timestamp(1ns);  // The name has a past.
-  std::exception_ptr failure;
-  try {
-    co_await parts_.logs.continue_group(group, start, 0, also);
-    co_return Done{};
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kExists) throw;
-    failure = std::current_exception();
+  while (true) {
+    const auto [owner, revision] = co_await load_owner(parts_.kv);
+    co_await require_no_adoption_due(parts_.bucket, owner, !parts_.directory.groups().all().empty());
+    KvTransaction also = co_await free_name(parts_.kv, parts_.bucket, group.name);
+    expect_warrant(also, warrant);
+    also.expect.emplace_back(std::string(kOwnerKey), revision);
+    GroupState start;
+    // The name has a past, or may have had one before the bucket was adopted.
+    if (co_await parts_.kv.get(catalogue_key(group.name)) || owner.era > 0) start.time = Timestamp(1ns);
+    std::exception_ptr failure;
+    try {
+      co_await parts_.logs.continue_group(group, start, 0, also);
+      co_return Done{};
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kExists) throw;
+      failure = std::current_exception();
+    }
+    co_await require_warrant(parts_.kv, warrant);
+    if ((co_await load_owner(parts_.kv)).revision == revision) std::rethrow_exception(failure);
   }
-  co_await require_warrant(parts_.kv, warrant);
-  std::rethrow_exception(failure);
 }
 
 Task<Done> AdminService::set_policy(GroupInfo seen, GroupPolicy policy, Warrant warrant) {

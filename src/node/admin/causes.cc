@@ -53,8 +53,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "Mend what `varve host list` names, or take the volume off that host's list, and start its splitter "
      "again. If the host is gone for good, revoke it."},
     {kEtcdDown, "etcd-down", kProblem, kStopsShipping, "not-shipping",
-     "etcd does not answer. Writes go on, but nothing ships, and no group can fail over",
-     "Start varve-etcd on a majority of its members."},
+     "No node can use etcd. Writes go on, but nothing ships, and no group can fail over",
+     "If the nodes say that it has forgotten changes, see Losing etcd in operate.md. If not, start "
+     "varve-etcd on a majority of its members."},
     {kStoreFailing, "store-failing", kProblem, kStopsShipping, "not-shipping",
      "The store takes no writes from {}, so saved writes stay in the journals",
      "Check the store and the link to it. `varve doctor` with a node's config tests its keys."},
@@ -65,6 +66,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "If the primary is right, run `varve verify --repair`. If not, restore or roll back, and verify again."},
     {kDamage, "damage", kProblem, kNone, "", "Stored objects are damaged or missing",
      "`varve check` names the points that they spoil."},
+    {kMistakeCaught, "mistake-caught", kProblem, kNone, "",
+     "Data that {} was about to store did not read back, and was refused. Nothing is lost",
+     "That is a bug or faulty memory. Report the node's log, test its memory, and restart it."},
     {kLifecycleRule, "lifecycle-rule", kProblem, kNone, "",
      "A lifecycle rule of the bucket will take history away",
      "Remove the rule, or keep it off this cluster's prefix: the newest point can need the oldest object."},
@@ -72,6 +76,10 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "The bucket's locks are not being renewed, so a stolen key will be able to erase history",
      "Check store.lock or the bucket's default retention, and that the nodes' keys may list versions and set "
      "their retention."},
+    {kRevocationsUnread, "revocations-unread", kProblem, kNone, "",
+     "The bucket's revocations cannot all be read, so people are shut out until their configs are renewed",
+     "Mend the store. If that list is lost for good, repeat the latest revocations, and then delete it and "
+     "its copy."},
     {kDrillFailed, "drill-failed", kProblem, kNone, "", "The last drill of {} failed",
      "Run that `varve drill` by hand."},
     {kDiskFailed, "disk-failed", kProblem, kNone, "", "The journal's disk has failed on {}",
@@ -114,6 +122,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
     {kFirstCopy, "first-copy", kWarning, kUnprotects, "first-copy",
      "A first copy is under way in {}, and moments until it ends cannot be restored",
      "`varve volume list` shows what is left of it."},
+    {kComparing, "comparing", kWarning, kUnprotects, "in-doubt",
+     "After a crash, {} is being compared with its history, and new moments are refused until that ends",
+     "It goes on by itself while the splitter runs. `varve wait --shipped` waits for it."},
     {kFewCopies, "few-copies", kWarning, kNone, "degraded",
      "Some writes of {} have fewer copies than the policy asks",
      "They are copied again by themselves, if enough nodes are up."},

@@ -7,10 +7,9 @@
 #pragma once
 
 #include "protocol/directory.h"
+#include "protocol/protocol_key.h"
 
 namespace varve {
-
-constexpr std::string_view kProtocolKey = "protocol";
 
 struct ClusterProtocol {
   Versioned<uint8_t> version;   // Zero up to 0.3.0.

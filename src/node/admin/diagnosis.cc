@@ -35,8 +35,14 @@ Cause cause_of(Presence presence) {
 // Those that touch every group.
 Symptoms of_whole_cluster(const ClusterReport& report) {
   Symptoms found;
-  if (!report.etcd_answered) found.push_back({kEtcdDown});
-  for (const auto& [subject, error] : report.unanswered) found.push_back({kUnanswered, subject, {}, error});
+  std::map<std::string, std::string> unanswered = report.unanswered;
+  if (!report.etcd_answered) {
+    const auto refusal = unanswered.extract("etcd");
+    found.push_back({kEtcdDown, "", {}, refusal ? refusal.mapped() : ""});
+  }
+  for (const auto& [subject, error] : unanswered) found.push_back({kUnanswered, subject, {}, error});
+  if (!report.doubt_of_revocations.empty())
+    found.push_back({kRevocationsUnread, "", {}, report.doubt_of_revocations});
   if (const auto& trouble = report.bucket_trouble) {
     const bool is_dated = trouble->since != Timestamp{};
     found.push_back({cause_of(trouble->kind), "", is_dated ? std::optional(trouble->since) : std::nullopt});
@@ -78,6 +84,7 @@ void examine_node(const NodeReport& node, const ClusterReport& report, Symptoms&
   const NodeName& name = node.info.name;
   const NodeHealth& health = *node.health;
   if (health.etcd == Contact::kFails && report.etcd_answered) found.push_back({kNodeWithoutEtcd, name});
+  if (node.shipped.mistakes > 0) found.push_back({kMistakeCaught, name});
   if (health.loses_packets) found.push_back({kPacketLoss, name});
   if (health.slow_part) found.push_back({kNodeSlow, name, {}, health.slow_part->describe(name)});
   if (!health.slow_part && health.delays.disk > kAppendTimeout)  // Too many may have stepped aside already.
@@ -134,6 +141,7 @@ void examine_log(GroupReport& group) {
     if (volume.must_vouch()) found.push_back({kDoubt, volume.host, volume.held_since});
     if (volume.given_up) found.push_back({kGivenUp, volume.host, volume.doubted_since});
     const std::string path = name + "/" + volume.name;
+    if (volume.rechecked_since) found.push_back({kComparing, path, volume.rechecked_since});
     if (const auto& mismatch = volume.mismatch) {
       found.push_back({kVerifyFailed, path, mismatch->since,
                        fmt::format("{} of {} is {}", format_size(mismatch->bytes), path,

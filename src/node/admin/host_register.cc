@@ -15,7 +15,7 @@ void make_printable(std::string& text) {
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
 }
 
-Task<Done> record(Kv& kv, Identity host, AnnounceHostRequest request) {
+Task<AnnounceHostReply> record(Kv& kv, Identity host, AnnounceHostRequest request) {
   HostAnnouncement& announcement = request.announcement;
   check_name("host", host.name);
   if (announcement.volumes.size() > kMostAnnouncedVolumes)
@@ -28,9 +28,11 @@ Task<Done> record(Kv& kv, Identity host, AnnounceHostRequest request) {
     make_printable(failure);
   }
   const HostRecord record{host.name, runtime().wall_time(), std::move(announcement)};
-  co_await kv.commit({.changes = {{host_key(host.name), encode(record)}}});
+  const std::string key = host_key(host.name);
+  const std::optional<Revision> stored = co_await replace(kv, key, request.replaces, record);
+  if (!stored) co_return AnnounceHostReply{false, (co_await load<HostRecord>(kv, key)).revision};
   if (!request.certificate.empty()) co_await put_in_service(kv, host, request.certificate);
-  co_return Done{};
+  co_return AnnounceHostReply{true, *stored};
 }
 
 Task<std::vector<EnrolledHost>> list(Kv& kv) {

@@ -19,6 +19,7 @@ struct Inventory {
   bool etcd_answered = false;
   std::optional<BucketTrouble> bucket_trouble;
   std::vector<FailedVolume> failed_volumes;
+  std::string doubt_of_revocations;
 };
 
 struct InventoryRequest {

@@ -15,9 +15,10 @@ struct Run {
   double reduction = 0;
 };
 
-// What `bench.burst` gave with these options. docs/sizing.md has the same table.
-constexpr Run kFifteenth{213e6, 6.5};        // None.
-constexpr Run kWarm{264e6, 8.3};             // --warm --images 0
+// What `bench.burst` gave with these options, and no more than the medians of its last runs. docs/sizing.md
+// has the same table.
+constexpr Run kFifteenth{185e6, 6.1};        // None.
+constexpr Run kWarm{264e6, 8.1};             // --warm --images 0
 constexpr Run kFirstCopy{57e6, 4.0};         // --first-copy
 constexpr double kRateOf16Cores = 383e6;     // Those, and --cores 16 --uplink 4000 --rate 600
 constexpr uint64_t kMemory = 7'100'000'000;  // The peak of that last run.

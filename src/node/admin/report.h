@@ -79,6 +79,7 @@ struct ClusterReport {
   std::optional<CollectorStatus> collector;  // These two need etcd.
   std::map<std::string, Drill> drills;
   std::vector<FailedVolume> failed_volumes;
+  std::string doubt_of_revocations;
   std::vector<Symptom> symptoms;                  // Of the cluster and its nodes. Each group has its own.
   std::map<std::string, std::string> unanswered;  // The error, by what was asked about.
 

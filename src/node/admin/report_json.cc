@@ -55,6 +55,7 @@ std::string_view volume_condition(const GroupReport& group, const VolumeState& v
   if (presence_name(group, volume) != "running") return state_of(Cause::kSplitterSilent);
   if (volume.mismatch) return state_of(Cause::kVerifyFailed);
   if (volume.rollback && !volume.rollback->is_done) return state_of(Cause::kRollingBack);
+  if (volume.rechecked_since && volume.phase == VolumePhase::kProtected) return state_of(Cause::kComparing);
   return phase_name(volume.phase);
 }
 

@@ -1,5 +1,6 @@
 // Gathers a ClusterReport. What the answers mean is in report.cc and diagnosis.cc.
 #include <algorithm>
+#include <set>
 
 #include "node/admin/diagnosis.h"
 #include "node/admin/keepers.h"
@@ -29,11 +30,21 @@ Task<> or_unanswered(Task<> question, std::string subject, ClusterReport& report
   if (!trouble.empty()) report.unanswered[subject] = trouble;
 }
 
-Task<> ask_node(RpcClient& rpc, NodeReport& node, bool is_keeper, FirstSeen& seen) {
+// What is overdue must not depend on who asks. So the report takes the nodes' time, if this machine's is off.
+Duration lead_of_cluster(std::vector<Duration> leads) {
+  if (leads.empty()) return 0s;
+  std::ranges::sort(leads);
+  const Duration lead = std::clamp<Duration>(0s, leads[(leads.size() - 1) / 2], leads[leads.size() / 2]);
+  return abs(lead) > kNodePatience ? lead : 0s;
+}
+
+Task<> ask_node(RpcClient& rpc, NodeReport& node, bool is_keeper, FirstSeen& seen,
+                std::vector<Duration>& leads) {
   const Address& address = node.info.address;
   const NodeHealth health = co_await rpc.call(address, HealthRequest{}, kNodePatience);
   if (health.name != node.info.name) co_return;
   node.health = health;
+  leads.push_back(health.wall_time - runtime().wall_time());
   node.shipped = co_await rpc.call(address, ShipCountersRequest{}, kNodePatience);
   node.store = co_await rpc.call(address, StoreNewsRequest{}, kNodePatience);
   if (!is_keeper) co_return;
@@ -125,6 +136,32 @@ Task<> ask_etcd(ClusterClient& cluster, ClusterReport& report) {
   report.silent_etcd_members = co_await cluster.call_any(SilentEtcdMembersRequest{}, kGroupPatience);
 }
 
+// The nodes may refuse an etcd that answers. A node that does not answer is reported apart.
+Task<> ask_why_etcd_is_unused(ClusterClient& cluster, ClusterReport& report) {
+  try {
+    co_await cluster.call_any(SilentEtcdMembersRequest{}, kNodePatience);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kFailed) report.unanswered["etcd"] = error.what();
+  }
+}
+
+// A group that has failed to answer may have been deleted since it was listed.
+Task<> leave_out_deleted(ClusterClient& cluster, std::string only_group, ClusterReport& report) {
+  const auto is_silent = [](const GroupReport& group) { return !group.log || !group.ship.trouble.empty(); };
+  if (!report.etcd_answered || std::ranges::none_of(report.groups, is_silent)) co_return;
+  try {
+    const Inventory inventory = co_await cluster.call_any(InventoryRequest{only_group}, kNodePatience);
+    if (!inventory.etcd_answered) co_return;
+    std::set<GroupId> listed;
+    for (const GroupInfo& group : inventory.groups) listed.insert(group.id);
+    if (only_group.empty())
+      std::erase_if(report.groups,
+                    [&](const GroupReport& group) { return !listed.contains(group.group.id); });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+}
+
 }  // namespace
 
 Task<Inventory> take_inventory(ClusterClient& cluster, SurveyOptions options) {
@@ -148,7 +185,8 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   const Inventory inventory = co_await take_inventory(cluster, options);
   ClusterReport report{.etcd_answered = inventory.etcd_answered,
                        .bucket_trouble = inventory.bucket_trouble,
-                       .failed_volumes = inventory.failed_volumes};
+                       .failed_volumes = inventory.failed_volumes,
+                       .doubt_of_revocations = inventory.doubt_of_revocations};
   if (options.with_groups) {
     for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
   } else {
@@ -177,22 +215,26 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   }
   std::vector<Task<>> questions;
   FirstSeen seen;
+  std::vector<Duration> leads;
   if (options.with_groups && report.etcd_answered) {
     questions.push_back(
         or_unanswered(ask_drills_and_collector(cluster, report), "drills and collection", report));
     if (options.group.empty()) questions.push_back(or_unanswered(ask_etcd(cluster, report), "etcd", report));
   }
+  if (!report.etcd_answered) questions.push_back(ask_why_etcd_is_unused(cluster, report));
   for (size_t index = 0; index < report.nodes.size(); ++index) {
     NodeReport& node = report.nodes[index];
-    questions.push_back(
-        unless_unavailable(ask_node(cluster.rpc(), node, index < kKeepers, seen), node.shipped.trouble));
+    questions.push_back(unless_unavailable(ask_node(cluster.rpc(), node, index < kKeepers, seen, leads),
+                                           node.shipped.trouble));
   }
   report.time = runtime().wall_time();
   co_await parallel_for(questions.size(), kCallsAtOnce,
                         [&](size_t index) { return std::move(questions[index]); });
+  report.time += lead_of_cluster(std::move(leads));
   // Last, so that no wait for a silent node makes the lag older than it says.
   co_await leaders.ask<ShipStatusRequest>(groups_where(report, has_leader), &GroupReport::ship,
                                           kGroupPatience);
+  co_await leave_out_deleted(cluster, options.group, report);
   diagnose(report);
   date_symptoms(report, seen);
   co_return report;

@@ -92,6 +92,8 @@ Task<> list_leftovers(Kv& kv, UpgradeReport& report) {
     } else if (logs.hosts.contains(entry.first)) {
       report.hosts.push_back(
           {entry.first, entry.second, install_and(report.release, "reload-or-restart varve-protect")});
+      report.hosts.back().has_stopped =
+          !logs.running.contains(entry.first) && !logs.may_start_alone.contains(entry.first);
     }
   }
 }

@@ -20,6 +20,9 @@ struct MirrorNote {
   Duration delete_after = 72h;
   Timestamp audited;
   std::vector<UnneededObjects> unneeded;
+  PackId last_scrubbed;
+  Duration lock_period{};  // Of the last whole pass over its locks,
+  Timestamp locked;        // and when that began.
 };
 
 inline Series mirror_series(const Bucket& bucket) { return {bucket, "mirror/notes/"}; }

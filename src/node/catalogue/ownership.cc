@@ -70,10 +70,22 @@ Task<bool> is_proven(Kv& kv, const Bucket& bucket, bool has_label,
 struct Signs {
   std::optional<Label> label;
   std::optional<Error> unreadable;  // Why there is no label, unless it is absent.
-  bool has_successor = false;
+  bool has_successor = false;  // In the next era, or in this one if it adopted the bucket at the same time.
   std::vector<size_t> missing_stamps;
   bool is_ours = false;
 };
+
+bool is_rivals(const std::optional<Label>& label, const Owner& owner) {
+  return owner.era > 0 && label && label->cluster != owner.cluster;
+}
+
+// Until etcd has the era's roster, the adopter may have yet to write its label, or to hide a thief's.
+Task<bool> has_lost_adoption(Kv& kv, const Bucket& bucket, const Owner& owner) {
+  const Roster roster = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
+  if (owner.is_starting_over || roster.sequence < owner.era * kEraLength) co_return false;
+  if (is_rivals(co_await find_label(bucket, label_key(owner.era)), owner)) co_return true;
+  co_return (co_await find_label(bucket, label_key(owner.era + 1))).has_value();
+}
 
 Task<Signs> read_signs(Kv& kv, const Bucket& bucket, const Owner& owner) {
   Signs signs;
@@ -87,6 +99,7 @@ Task<Signs> read_signs(Kv& kv, const Bucket& bucket, const Owner& owner) {
       signs.unreadable = error;
     }
   });
+  signs.has_successor = signs.has_successor || is_rivals(signs.label, owner);
   signs.is_ours =
       co_await (owner.stamps.empty() ? may_stamp(kv, bucket, owner)
                                      : is_proven(kv, bucket, signs.label.has_value(), signs.missing_stamps));
@@ -94,6 +107,7 @@ Task<Signs> read_signs(Kv& kv, const Bucket& bucket, const Owner& owner) {
 }
 
 void require_no_stranger(const Signs& signs, const Owner& owner) {
+  if (is_rivals(signs.label, owner)) return;
   if (signs.label ? signs.label->cluster != owner.cluster : !signs.is_ours && !owner.has_had_bucket()) {
     throw Error(ErrorCode::kFailed,
                 "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
@@ -172,9 +186,18 @@ Task<bool> is_our_bucket(Kv& kv, const Bucket& bucket, const Owner& owner) {
 Task<Owner> confirm_owner(Kv& kv, const Bucket& bucket) {
   while (true) {
     const auto [owner, revision] = co_await load_owner(kv);
-    if (owner.adopting)
+    if (owner.adopting && !owner.is_fenced && co_await has_lost_adoption(kv, bucket, owner)) {
+      Owner loser = owner;
+      loser.is_fenced = true;
+      loser.refused_since = runtime().wall_time();
+      co_await replace(kv, std::string(kOwnerKey), revision, loser);
+      continue;
+    }
+    if (owner.adopting) {
+      require_not_superseded(owner);
       throw Error(ErrorCode::kFailed,
                   "the bucket is being adopted; if that was cut short, run `varve adopt` again");
+    }
     const Signs signs = co_await read_signs(kv, bucket, owner);
     if ((!signs.is_ours || !signs.missing_stamps.empty()) && (co_await load_owner(kv)).revision != revision)
       continue;

@@ -1,6 +1,7 @@
 #include "node/catalogue/stored_points.h"
 
 #include "base/runtime/offload.h"
+#include "clients/s3/object_refused.h"
 #include "protocol/directory.h"
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/layout.h"
@@ -52,7 +53,7 @@ Task<std::optional<std::vector<Timestamp>>> load_copy_of_points(Kv& kv, Bucket b
     const auto stored = copy.steps ? std::nullopt : co_await bucket.store.get(key, Urgency::kMetadata);
     if (stored) copy = decode<CopyOfPoints>(unwrap(bucket.key, key, *stored));
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDamaged) throw;
+    if (error.code() != ErrorCode::kDamaged || is_refusal(error)) throw;
   }
   co_return co_await points_of(std::move(copy), list);
 }

@@ -9,7 +9,7 @@ namespace varve {
 
 std::string long_copy_key(const Bucket& bucket, std::string_view group);
 
-// Nothing unless there is a copy of that very list.
+// Nothing unless there is a copy of that very list. Throws ObjectRefused if there may be.
 Task<std::optional<std::vector<Timestamp>>> load_copy_of_points(Kv& kv, Bucket bucket, GroupInfo group,
                                                                 ObjectId list);
 

@@ -15,7 +15,8 @@ constexpr size_t kPacksInVerify = 256;
 
 }  // namespace
 
-Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects) {
+Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects,
+                    ObjectSet with_holes) {
   doing_ = "reading timelines";
   Marks named(kMarkMemory, 0);
   std::vector<uint32_t> walked;
@@ -56,6 +57,9 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   std::set<PackId> doubted = unreadable_;
   for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
   doubted.insert(trace.too_short.begin(), trace.too_short.end());
+  with_holes &= needed_;
+  for (const uint64_t writer : with_holes.writers())
+    std::ranges::copy(with_holes.of_writer(writer), std::inserter(doubted, doubted.end()));
   if (!read_data && doubted.empty()) co_return;
   Taint taint(frames_, std::move(doubted), unreadable_);
   co_await read_groups(catalogues, walked, read_data ? nullptr : &taint);

@@ -24,15 +24,18 @@ class Checker {
 
   // Reads the timelines, the directories of their packs, and all of the packs in `suspects`. With
   // `read_data`, it also checks every byte of every pack, and rebuilds every piece. Call it once.
-  Task<> run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects = {});
+  // The packs of `with_holes` open, but may lack what another copies. So what may need them is rebuilt too.
+  Task<> run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects = {},
+             ObjectSet with_holes = {});
 
   CheckReport report() const;
 
   // For healing, once it has run.
   std::map<PackId, Damage>& damaged_packs() { return damaged_; }
   std::map<ObjectId, Damage>& lost_timeline_objects() { return lost_; }
-  const std::set<PackId>& unreadable_packs() const { return unreadable_; }  // Those rightly gone too.
-  const ObjectSet& needed() const { return needed_; }                       // Of both kinds.
+  const std::set<PackId>& unreadable_packs() const { return unreadable_; }   // Those rightly gone too.
+  bool has_wrong_piece(PackId pack) const { return wrong_.contains(pack); }  // Though the pack opens.
+  const ObjectSet& needed() const { return needed_; }                        // Of both kinds.
 
   // By volume: the ranges of the newest moment of `source` that may need `pack`.
   Task<RangesByVolume> spoiled_ranges(Source& source, PackId pack);
@@ -74,6 +77,7 @@ class Checker {
   CheckReport report_;
   ObjectSet needed_;
   std::set<PackId> unreadable_;
+  std::set<PackId> wrong_;
   std::map<PackId, Damage> damaged_;
   std::map<ObjectId, Damage> lost_;
   std::map<PackId, Taint> taints_;

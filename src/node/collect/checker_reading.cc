@@ -4,6 +4,7 @@
 #include "history/moment.h"
 #include "node/collect/checker.h"
 #include "node/collect/mark.h"
+#include "stored/pack/other_versions.h"
 
 namespace varve {
 namespace {
@@ -108,6 +109,7 @@ Task<> Checker::read_pieces(std::vector<Wanted> wanted) {
       co_return note_read(bytes);
     } catch (const PackError& error) {
       culprit = error.pack();
+      if (!damaged_.contains(culprit) && Blame(error).may_be_a_base) wrong_.insert(culprit);
       note_damage(culprit, error.what());
     }
     std::vector<Wanted> left;

@@ -56,7 +56,8 @@ class ClusterCheck {
 
     const auto known = co_await load_damage(parts_.kv);
     for (const auto& [object, damage] : known) suspects.insert(object);
-    co_await checker_.run(catalogues_, read_data, std::move(suspects));
+    co_await checker_.run(catalogues_, read_data, std::move(suspects),
+                          co_await load_packs_with_kept_versions(parts_.kv));
     co_await act(known, only.empty());
     const auto recorded = co_await load_damage(parts_.kv);
     co_await parallel_for(catalogues_.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
@@ -192,11 +193,14 @@ class ClusterCheck {
   // has it may have been away.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
     if (id == kLostPack) co_return co_await link(damage);
+    const auto put_back = [&]() -> Task<bool> {
+      co_return !checker_.has_wrong_piece(id) && co_await put_back_from_nodes(parts_, damage.key);
+    };
     // A node has only a pack's first version, whose bases may be gone once there has been a later one.
     const bool has_later_versions = co_await last_version(parts_.kv, id) > 0;
-    bool is_put_back = !has_later_versions && co_await put_back_from_nodes(parts_, damage.key);
+    bool is_put_back = !has_later_versions && co_await put_back();
     const bool is_rebuilt = !is_put_back && damage.key == pack_key(id) && co_await rebuild(id, known);
-    if (has_later_versions && !is_rebuilt) is_put_back = co_await put_back_from_nodes(parts_, damage.key);
+    if (has_later_versions && !is_rebuilt) is_put_back = co_await put_back();
     if (!is_put_back && !is_rebuilt) co_return false;
     damage.cure = fmt::format("It was stored again from {}, so no point is spoiled.",
                               is_rebuilt ? "the journals" : "a node's copy");

@@ -4,9 +4,12 @@
 #include "base/util/units.h"
 #include "node/collect/candidates.h"
 #include "node/collect/damage.h"
+#include "node/collect/earlier_versions.h"
 #include "node/collect/hold.h"
 #include "node/collect/hollow.h"
+#include "node/collect/kept_note.h"
 #include "node/collect/last_look.h"
+#include "node/collect/mark.h"
 #include "node/collect/old_checkpoints.h"
 #include "node/collect/pace.h"
 #include "node/collect/read_back.h"
@@ -219,6 +222,12 @@ Task<> Collection::sweep(Roots roots, const CondemnedObjects& condemned_before) 
   condemning += to_hollow;
   co_await condemned_.add(std::move(condemning));
   ObjectSet kept = co_await load_packs_with_kept_versions(parts_.kv);
+  if (settings_.kind != kWithoutUploads) {  // A hollowing's note may have landed on top.
+    co_await for_each_object(ObjectSet(kept) -= doomed_, kGroupsAtOnce, [&](PackId pack) -> Task<> {
+      if (!co_await has_kept_note(parts_.bucket.store, pack))
+        co_await write_kept_note(parts_.bucket.store, pack);
+    });
+  }
   std::vector<std::string> keys = co_await stock_.find_superseded(std::move(kept), report_);
   if (!garbage_.empty() || to_hollow.size() > 0) {
     // From here on no commit can begin to need any of those. Some may have begun since the first mark.
@@ -351,18 +360,21 @@ Task<ObjectSet> Collection::hold() {
     if (std::ranges::count(open_, writer, [](const OpenObjects& node) { return node.first.writer; }) == 0)
       drawn.add({writer, kObjectsOfWriter});
   }
-  HoldRequest request{needs_.lost(), drawn, {}, settings_.accepted_losses, settings_.kind == kDryRun};
+  const EarlierVersions earlier = co_await find_earlier_versions(parts_, ledger_.table, needs_);
+  ObjectSet lost = needs_.lost();
+  lost += earlier.away;
+  HoldRequest request{lost, drawn, {}, settings_.accepted_losses, settings_.kind == kDryRun};
   for (const uint64_t writer : drawn.writers()) {
     if (!condemned.enrolled.contains(writer)) request.always.add_before({writer, kObjectsOfWriter + 1});
   }
-  report_.lost = needs_.lost().encode();
+  report_.lost = lost.encode();
   ObjectSet held = co_await renew_hold(parts_.kv, std::move(request));
-  if (held.size() == 0) co_return held;
+  if (held.size() == 0) co_return earlier.bases;
   report_.problems.push_back(fmt::format(
       "all that is older than {} is kept until that is put back, no point needs it, or it is given up with "
       "`varve gc --accept-loss`",
-      format_count(needs_.lost().size(), "lost object")));
-  co_return held;
+      format_count(lost.size(), "lost object")));
+  co_return held += earlier.bases;
 }
 
 Task<> Collection::ask_open_objects() {

@@ -8,10 +8,12 @@
 #include "node/collect/collection.h"
 #include "node/collect/damage.h"
 #include "node/collect/jobs.h"
+#include "node/collect/journal_census.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/locker.h"
 #include "node/collect/lost_commits.h"
 #include "node/collect/mark.h"
+#include "node/collect/move_to_mirror.h"
 #include "node/collect/overtaken.h"
 #include "node/collect/pace.h"
 #include "node/collect/pack_queue.h"
@@ -64,7 +66,7 @@ class NodeCollector : public Collector {
         cluster_(parts_.rpc, {parts_.directory.address_of(parts_.self)}),
         pins_(parts_.kv),
         condemned_(parts_.kv),
-        upkeep_(parts_.rpc, parts_.bucket, parts_.options.upkeep_node),
+        upkeep_(parts_.rpc, parts_.bucket, parts_.options.upkeep_node, &parts_.kv),
         pack_queue_(routine_, condemned_, upkeep_) {
     RpcServer& server = parts_.server;
     server.handle<CollectRequest>({Role::kAdmin}, [this](const Identity&, CollectRequest request) {
@@ -77,6 +79,7 @@ class NodeCollector : public Collector {
                                       request.token,
                                       std::bind_front(&NodeCollector::check, this, request, caller.role));
                                 });
+    serve_census(parts_.journal, server);
     server.handle<AdoptRequest>({Role::kAdmin}, [this](const Identity&, AdoptRequest request) {
       return adoptions_.follow(request.token, [this, request](std::string& doing) {
         return adopt_bucket(parts_, request, doing);
@@ -126,6 +129,8 @@ class NodeCollector : public Collector {
     server.handle<SalvageRequest>({Role::kNode}, [this](const Identity&, SalvageRequest request) {
       return parts_.journal.salvage(request.group, request.from, std::min(request.max_bytes, 16 * kMiB));
     });
+    tasks_.spawn(end_abandoned_moves(parts_));
+    tasks_.spawn(repeat("asking the upkeep node again", 1s, [this] { return withdraw_upkeep_trouble(); }));
     tasks_.spawn(repeat("dropping stale pins", kPinLifetime / 5, [this] { return pins_.reap(); }));
     tasks_.spawn(repeat("reading the bucket's lifecycle rules", kAskForRulesEvery, [this]() -> Task<> {
       lifecycle_rules_ = co_await parts_.bucket.store.harmful_lifecycle_rules();
@@ -290,6 +295,7 @@ class NodeCollector : public Collector {
     status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));
     status.trouble.clear();
     status.upkeep_node_trouble = upkeep_.trouble();
+    reported_probe_ = upkeep_.has_failed_probe() ? upkeep_.trouble() : "";
     status.failing_since.reset();
     status.took = now() - began;
     status.has_more = collection.has_more();
@@ -303,6 +309,15 @@ class NodeCollector : public Collector {
         format_size(report.deleted_bytes), format_size(report.hollowed_bytes),
         format_size(report.uploaded_bytes), format_size(collection.looked_at_bytes()));
     co_return report;
+  }
+
+  // The next collection may be an hour away.
+  Task<> withdraw_upkeep_trouble() {
+    if (reported_probe_.empty() || !co_await upkeep_.is_usable()) co_return;
+    auto status = co_await load_status();
+    const bool is_ours = std::exchange(status.value.upkeep_node_trouble, {}) == reported_probe_;
+    if (!is_ours || co_await replace(parts_.kv, std::string(kStatusKey), status.revision, status.value))
+      reported_probe_.clear();
   }
 
   static void note_failure(CollectorStatus& status, const Error& error) {
@@ -429,6 +444,7 @@ class NodeCollector : public Collector {
   PinReaper pins_;
   Condemned condemned_;
   UpkeepClient upkeep_;
+  std::string reported_probe_;  // The failed one that this node's last collection has put in the status.
   PackQueue pack_queue_;
   std::vector<std::string> lifecycle_rules_;
   Semaphore collecting_{1};

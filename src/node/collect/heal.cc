@@ -81,6 +81,13 @@ Task<uint64_t> mend(ClusterClient& cluster, SpoiledPoints& spoiled) {
     mended = co_await cluster.call_leader(spoiled.group, MendRequest{}, kMendPatience);
   }
   if (!mended.unknown.empty()) throw Error(ErrorCode::kFailed, "more was lost meanwhile");
+  if (mended.refused_list) {
+    throw Error(
+        ErrorCode::kFailed,
+        "the store refuses {}, the list of thinned points, or its copy, and either may be sound. If it "
+        "never sends them again, delete them, and the list is worked out anew",
+        timeline_key(*mended.refused_list));
+  }
   spoiled.until = mended.shipped;
   co_return bytes;
 }

@@ -2,10 +2,12 @@
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "base/util/mistakes.h"
 #include "clients/s3/answers.h"
 #include "node/catalogue/continuity.h"
 #include "node/collect/mark.h"
 #include "node/collect/trace.h"
+#include "stored/pack/unsent_pack.h"
 
 namespace varve {
 namespace {
@@ -63,23 +65,9 @@ Frame keep_only(const FrameEntry& entry, const Frame& frame, const Cells& wanted
   return kept;
 }
 
-// This replaces the only copy, so it is opened again and compared with the old one first.
-void require_same(const FrameEntry& entry, const Frame& old, const Frame& made, const Cells& wanted) {
-  invariant(made.folds == old.folds, "a hollowed frame keeps its folds");
-  for (const Cells::Run run : wanted.runs_in(entry.content)) {
-    old.for_each_step(run.offset, run.length, [&](const Step& before) {
-      return made.for_each_step(before.start, before.length, [&](const Step& after) {
-        const uint32_t from = before.from + (after.start - before.start);
-        const bool is_same = after.source == before.source &&
-                             (after.source == Step::kLiteral
-                                  ? std::ranges::equal(made.literals.subspan(after.from, after.length),
-                                                       old.literals.subspan(from, after.length))
-                                  : after.source == Step::kZeros || after.from == from);
-        if (!is_same) throw Error(ErrorCode::kFailed, "hollowing {} would change it", entry.content.pack);
-        return true;
-      });
-    });
-  }
+bool has_fetched(const std::map<uint64_t, Bytes>& stretches, Range place) {
+  const auto& [start, stretch] = *std::prev(stretches.upper_bound(place.offset));
+  return place.end() <= start + stretch.size();
 }
 
 }  // namespace
@@ -105,7 +93,7 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
 // A store that ran without its disk may have taken the upload, and may lose or regain that disk between any
 // two requests. So only a single answer shows that one disk has both versions: a listing, which may be late,
 // or else its verdict on both.
-Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
+Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made, uint64_t made_size) {
   invariant(old < made, "a version is replaced by a higher one");
   const std::vector<std::string> keys = {pack_key(pack, old), pack_key(pack, made)};
   const Instant began = now();
@@ -114,7 +102,8 @@ Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t ma
     const std::vector<ListedObject> listed = co_await bucket.store.list(pack_key(pack));
     bool shows_both = true;
     for (const std::string& key : keys) {
-      if (std::ranges::count(listed, key, &ListedObject::key) > 0) continue;
+      const auto shown = std::ranges::find(listed, key, &ListedObject::key);
+      if (shown != listed.end() && (key == keys.front() || shown->size == made_size)) continue;
       if (now() > began + kListingPatience || !co_await has_object(bucket, key)) co_return false;
       shows_both = false;
     }
@@ -208,9 +197,56 @@ Bytes HollowPack::hollow_frame(size_t index, const Cells& wanted) const {
   }
   const Bytes stored =
       flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel));
-  const FrameEntry made{entry.content, {0, stored.size()}, entry.bases, head_size(stored)};
-  require_same(entry, old, open_frame(key_, made, stored), trace_frame(entry, old, wanted));
   return is_whole && stored.size() >= entry.stored.length ? fetched.at(0) : stored;
+}
+
+// Only the readers' code is used here, and nothing of what has chosen the bytes to keep.
+void HollowPack::require_same(size_t index, const UnsentPack& made, const Cells& wanted) const {
+  const FrameEntry& entry = directory_.frames[index];
+  const FrameEntry& new_entry = made.frames()[index];
+  if (new_entry.content != entry.content) throw PackError(pack_, "a frame has moved");
+  const Frame frame = made.open(index);
+  std::vector<Range> ranges;
+  for (const Cells::Run run : wanted.runs_in(entry.content)) ranges.push_back({run.offset, run.length});
+  if (ranges.empty()) return;
+  std::vector<RangeImage> images;
+  std::set<Fold> folds;
+  for (size_t done = 0; done < ranges.size(); ++done) {
+    for (const Fold& fold : images.emplace_back(new_entry, frame, ranges[done]).folds) {
+      if (folds.insert(fold).second) ranges.push_back({fold.content_start, fold.content_length});
+    }
+  }
+  const Frame old = open_old(index, ranges);
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (RangeImage(entry, old, ranges[i]) != images[i])
+      throw PackError(pack_, fmt::format("the bytes at {} differ", entry.content.offset + ranges[i].offset));
+  }
+}
+
+Frame HollowPack::open_old(size_t index, std::span<const Range> ranges) const {
+  const FrameEntry& entry = directory_.frames[index];
+  const Stretches& fetched = frames_[index];
+  if (fetched.at(0).size() == entry.stored.length) return open_frame(key_, entry, fetched.at(0));
+  const StripHead head = open_head(key_, entry, fetched.at(0));
+  const std::vector<size_t> strips = head.strips_of(ranges);
+  for (const size_t strip : strips) {
+    if (!has_fetched(fetched, head.place_of(strip))) throw PackError(pack_, "a needed strip was not fetched");
+  }
+  return head.open_some(strips, fetched);
+}
+
+// It is to replace the only copy.
+Task<> HollowPack::read_back(const Chain& object, const Cells& wanted) const {
+  try {
+    const UnsentPack made =
+        co_await offload(Pool::kDeferrable, [&] { return UnsentPack(key_, pack_, object); });
+    if (made.frames().size() != frames_.size()) throw PackError(pack_, "it has other frames");
+    co_await parallel_for(frames_.size(), kFramesAtOnce, [&](size_t index) {
+      return offload(Pool::kDeferrable, [&, index] { require_same(index, made, wanted); });
+    });
+  } catch (const Error& error) {
+    throw report_mistake(fmt::format("a hollowed pack does not read back: {}", error.what()));
+  }
 }
 
 Task<Chain> HollowPack::hollow(const Cells& wanted) const {
@@ -226,7 +262,9 @@ Task<Chain> HollowPack::hollow(const Cells& wanted) const {
       return !wanted.within({pack_, piece.offset, piece.length}).empty();
     });
   });
-  co_return assemble_pack(key_, frames, wanted.bytes());
+  Chain object = assemble_pack(key_, frames, wanted.bytes());
+  co_await read_back(object, wanted);
+  co_return object;
 }
 
 }  // namespace varve

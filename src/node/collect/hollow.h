@@ -10,17 +10,17 @@
 
 namespace varve {
 
-// An empty object, stored before the pack is hollowed. It tells a cluster that adopts the bucket, and so
-// lacks the condemned list, not to lean on the pack.
-inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{}", pack); }
+class UnsentPack;
+
 Task<bool> has_hollow_note(ObjectStore& store, PackId pack, Urgency urgency = Urgency::kMetadata);
 
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);
 
 // Deletes the version `old`, once one disk has shown `made` beside it. Returns false, having deleted
-// nothing, if the store lacks either, or lists them too late.
-Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made);
+// nothing, if the store lacks either, or lists them too late. The last version may have been stored before,
+// so only one of `made_size` counts.
+Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made, uint64_t made_size);
 
 class HollowPack {
  public:
@@ -32,6 +32,7 @@ class HollowPack {
   uint64_t size() const { return directory_.stored_size; }
   uint64_t downloaded_bytes() const { return downloaded_bytes_; }
 
+  // It reads `wanted` back from the result, and throws kFailed if that has changed.
   Task<Chain> hollow(const Cells& wanted) const;
 
  private:
@@ -46,6 +47,9 @@ class HollowPack {
 
   Task<bool> fetch_rest(ObjectStore& store, const PackTail& tail, const Cells* only);
   Bytes hollow_frame(size_t index, const Cells& wanted) const;
+  Task<> read_back(const Chain& object, const Cells& wanted) const;
+  void require_same(size_t index, const UnsentPack& made, const Cells& wanted) const;
+  Frame open_old(size_t index, std::span<const Range> ranges) const;
 
   Key key_;
   PackId pack_;

@@ -1,8 +1,10 @@
 #include "node/collect/inheritance.h"
 
 #include "base/util/units.h"
+#include "node/catalogue/mirror_note.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/checker.h"
+#include "stored/catalogue/kept_catalogues.h"
 
 namespace varve {
 namespace {
@@ -74,6 +76,21 @@ Task<Inheritance> find_inheritance(const Collector::Parts& parts, Bucket source)
     found.catalogues[index] = std::move(taken.value.catalogue);
   });
   co_return found;
+}
+
+Task<> add_kept_moments(Inheritance& inheritance, Bucket bucket) {
+  const Series notes = mirror_series(bucket);
+  if ((co_await notes.survey()).highest == 0) co_return;
+  co_await parallel_for(inheritance.catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = inheritance.catalogues[index];
+    if (catalogue.deleted) co_return;
+    if (!co_await keeps_what_a_policy_dropped(bucket, catalogue)) co_return;
+    std::string& loss = inheritance.losses[catalogue.group.name];
+    loss += fmt::format(
+        "{}its retention was shortened, and the moments that only the mirror's delay keeps would "
+        "end, so restore first what you want of them",
+        loss.empty() ? "" : ", and ");
+  });
 }
 
 Task<> add_lost_objects(Inheritance& inheritance, Bucket past, size_t memory, std::string& doing) {

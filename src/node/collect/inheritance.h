@@ -28,4 +28,7 @@ Task<Inheritance> find_inheritance(const Collector::Parts& parts, Bucket source)
 // Adds the objects that those catalogues need, and that `past` no longer has.
 Task<> add_lost_objects(Inheritance& inheritance, Bucket past, size_t memory, std::string& doing);
 
+// Adds the groups of which a mirror keeps moments that a shorter retention has dropped. No cluster does.
+Task<> add_kept_moments(Inheritance& inheritance, Bucket bucket);
+
 }  // namespace varve

@@ -4,6 +4,7 @@
 
 #include "base/util/units.h"
 #include "node/collect/damage.h"
+#include "node/collect/earlier_versions.h"
 #include "node/collect/hold.h"
 #include "node/collect/needs.h"
 #include "node/collect/turn.h"
@@ -46,8 +47,12 @@ Task<uint64_t> last_change_of_nodes(Kv& kv) {
 // What the roots needed, and which versions of packs and catalogues had replaced others.
 class Garbage {
  public:
-  Garbage(const Bucket& bucket, const Roots& roots, ObjectSet needed, PackTable table)
-      : bucket_(bucket), needed_(std::move(needed)), table_(std::move(table)) {
+  Garbage(const Bucket& bucket, const Roots& roots, ObjectSet needed, ObjectSet in_all_versions,
+          PackTable table)
+      : bucket_(bucket),
+        needed_(std::move(needed)),
+        in_all_versions_(std::move(in_all_versions)),
+        table_(std::move(table)) {
     for (const Catalogue& catalogue : roots.catalogues)
       newest_[catalogue_series(bucket, catalogue.group.name).folder()] = catalogue.sequence;
     newest_[roster_series(bucket).folder()] = roots.roster;
@@ -59,6 +64,7 @@ class Garbage {
       const auto series = newest_.find(key.substr(0, key.rfind('/') + 1));
       return series == newest_.end() || Series(bucket_, series->first).is_superseded(key, series->second);
     }
+    if (in_all_versions_.contains(own.id)) return false;
     const PackFacts* facts = own.kind == OwnKey::Kind::kPack ? table_.find(own.id) : nullptr;
     return !needed_.contains(own.id) || (facts != nullptr && own.version < facts->version);
   }
@@ -66,6 +72,7 @@ class Garbage {
  private:
   Bucket bucket_;
   ObjectSet needed_;
+  ObjectSet in_all_versions_;
   PackTable table_;
   std::map<std::string, uint64_t, std::less<>> newest_;
 };
@@ -250,14 +257,17 @@ Task<> Locker::find_garbage(LockPass& pass) {
     UpkeepClient none(parts_.rpc, parts_.bucket, "");
     Needs needs(parts_, ledger, condemned, helpers, none, {.upkeep = Upkeep::kNone, .records_damage = false});
     co_await needs.mark(roots);
-    const std::optional<ObjectSet> held = co_await load_hold(parts_.kv, needs.unread());
+    const EarlierVersions earlier = co_await find_earlier_versions(parts_, ledger.table, needs);
+    ObjectSet unread = needs.unread();
+    unread += earlier.away;
+    const std::optional<ObjectSet> held = co_await load_hold(parts_.kv, std::move(unread));
     if (!held) throw Error(ErrorCode::kDamaged, "an object that may be needed cannot be read");
     co_await secure_roots(parts_.kv, parts_.bucket, roots, helpers);
     ObjectSet needed = needs.objects();
-    needed += *held;
+    (needed += *held) += earlier.bases;
     pass.needed = needs.objects();  // A hold also names ids that were never used.
-    const auto garbage =
-        std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), std::move(ledger.table));
+    const auto garbage = std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), earlier.packs,
+                                                   std::move(ledger.table));
     pass.is_garbage = std::bind_front(&Garbage::contains, garbage);
   };
   try {

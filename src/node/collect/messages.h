@@ -111,6 +111,7 @@ struct AdoptRequest {
   std::optional<Timestamp> as_of;         // The bucket is first put back as it was then.
   std::set<std::string> accepted_losses;  // Groups that are taken as they are found, damaged or not at all.
   bool spares_live_owner = false;         // It then asks first, and fails if the owner answers.
+  std::vector<Address> nodes;             // Those that the caller's config names.
 };
 
 // Of a bucket with Object Lock. Times are the store's.

@@ -10,6 +10,7 @@
 #include "node/collect/lost_commits.h"
 #include "node/collect/mirrored_group.h"
 #include "node/collect/roots.h"
+#include "node/collect/turn.h"
 #include "protocol/ship_messages.h"
 #include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/skipping.h"
@@ -23,6 +24,8 @@ constexpr Duration kPatience = 30s;
 
 // From when the mirror is the cluster's bucket until the move has ended: the groups that have lost commits.
 constexpr const char* kMovingKey = "moving";
+constexpr const char* kMovingTurnKey = "moving-turn";
+constexpr Duration kLookForMoveEvery = 1min;
 
 // By group: what the cluster or the mirror has now, and neither would have after the move.
 Task<std::map<std::string, std::string>> find_losses(Bucket bucket,
@@ -32,6 +35,7 @@ Task<std::map<std::string, std::string>> find_losses(Bucket bucket,
     found.catalogues.push_back(group.mirrored);
     if (!group.loss.empty()) found.losses[group.ours.group.name] = group.loss;
   }
+  co_await add_kept_moments(found, bucket);
   std::string doing;
   co_await add_lost_objects(found, bucket, kCheckMemory, doing);
   for (const std::string& name : co_await find_group_names(bucket)) {
@@ -88,7 +92,8 @@ Task<> heal(ClusterClient& cluster, std::vector<std::string> groups) {
     co_await await_job(cluster, CheckRequest{}, kPatience);
   } catch (const Error& error) {
     throw Error(ErrorCode::kFailed,
-                "the cluster has moved, but its new points are not whole yet ({}): run `varve adopt` again",
+                "the cluster has moved, but its new points are not whole yet ({}). It keeps trying, and "
+                "`varve adopt` waits for that",
                 error.what());
   }
 }
@@ -181,6 +186,19 @@ Task<std::optional<AdoptReport>> finish_move_to_mirror(const Collector::Parts& p
   co_await heal(cluster, std::move(behind.value));
   co_await parts.kv.commit({.changes = {{kMovingKey, std::nullopt}}});
   co_return describe(catalogues);
+}
+
+// The command's own attempt gets the time between two looks. Another beside it would only repeat its steps.
+Task<> end_abandoned_moves(const Collector::Parts& parts) {
+  Turn turn(parts.kv, kMovingTurnKey, parts.self);
+  bool was_moving = false;
+  co_await sleep_for(kLookForMoveEvery);
+  co_await repeat("ending a move to a mirror", kLookForMoveEvery, [&]() -> Task<> {
+    const bool is_moving = (co_await parts.kv.get(kMovingKey)).has_value();
+    if (!std::exchange(was_moving, is_moving) || !is_moving) co_return;
+    if (co_await turn.try_to_take())
+      co_await turn.use([&]() -> Task<> { co_await finish_move_to_mirror(parts, false); });
+  });
 }
 
 }  // namespace varve

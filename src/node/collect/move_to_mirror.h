@@ -12,4 +12,7 @@ Task<std::optional<AdoptReport>> move_to_mirror(const Collector::Parts& parts, c
 // Ends a move that has made the bucket the cluster's own. Nothing if no such move is under way.
 Task<std::optional<AdoptReport>> finish_move_to_mirror(const Collector::Parts& parts, bool dry_run);
 
+// Runs for ever, and does that for a move whose command has not come to its end.
+Task<> end_abandoned_moves(const Collector::Parts& parts);
+
 }  // namespace varve

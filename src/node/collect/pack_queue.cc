@@ -151,7 +151,8 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
       }
     }
     room = {};  // A listing may be late, and the next pack need not wait for it.
-    result.is_outdated = !co_await delete_replaced(parts_.bucket, job.pack, job.version, allotment.version);
+    result.is_outdated =
+        !co_await delete_replaced(parts_.bucket, job.pack, job.version, allotment.version, made->size);
     if (result.is_outdated) co_return;
     result.version = allotment.version;
     result.size = made->size;
@@ -165,14 +166,18 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
 }
 
 // A pack that is absent may have been swept since it was handed out, or may be a base that nothing needs, so
-// only a check may put that on record. A pack whose record names points needs no check for the same fault.
+// only a check may put that on record. One begins at once, unless the pack is condemned. A pack whose record
+// names points needs no check for the same fault.
 Task<> PackQueue::note_damage(PackId pack, std::string why) {
   try {
     if (const std::optional<Damage> known = co_await load_damage(parts_.kv, pack)) {
       if (known->what == why && !known->spoils.empty()) co_return;
     } else if (!co_await is_pack_absent(parts_.bucket, pack)) {
       co_await save_damage(parts_.kv, pack, {pack_key(pack), why}, {});
-      has_recorded_ = true;
+      needs_check_ = true;
+    } else {
+      co_await condemned_.refresh();
+      needs_check_ = needs_check_ || !condemned_.objects().contains(pack);
     }
   } catch (const Error& error) {
     spdlog::warn("{}, which is not on record yet: {}", why, error.what());

@@ -17,8 +17,8 @@ class PackQueue {
 
   PackQueueState answer(PackQueueRequest request);
 
-  // Whether it has put damage on record since the last call.
-  bool take_alarm() { return std::exchange(has_recorded_, false); }
+  // Whether it has met damage that calls for a check, since the last call.
+  bool take_alarm() { return std::exchange(needs_check_, false); }
 
  private:
   using Order = std::pair<double, PackId>;  // The deadest first.
@@ -44,7 +44,7 @@ class PackQueue {
   std::set<PackId> in_hand_;
   std::deque<ScrubJob> to_scrub_;
   PackQueueState news_;
-  bool has_recorded_ = false;
+  bool needs_check_ = false;
   Signal changed_;
   Semaphore slots_;
   Semaphore memory_;

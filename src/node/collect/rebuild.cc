@@ -4,6 +4,7 @@
 #include "clients/s3/answers.h"
 #include "node/catalogue/condemned.h"
 #include "node/collect/hollow.h"
+#include "node/collect/kept_note.h"
 #include "node/collect/mark.h"
 #include "node/collect/roots.h"
 #include "node/collect/salvaged_pack.h"
@@ -43,6 +44,7 @@ class Rebuild {
         frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground) {}
 
   Task<ObjectSet> run(PackId lost) {
+    lost_ = lost;
     if (co_await plan(lost)) co_await store_ready();
     co_return stored_;
   }
@@ -69,6 +71,7 @@ class Rebuild {
           has_all = false;
         }
       });
+      needs_all_ = needs_all_ || !has_all;
       if (!has_all) co_return false;
     }
     co_return true;
@@ -76,7 +79,7 @@ class Rebuild {
 
   // Those that are ready serve every point even if the rest cannot be made, unless one counts on the rest.
   Task<bool> make_room() {
-    if (bytes_ > parts_.options.rebuild_memory && !has_cycle_ && !co_await store_ready()) co_return false;
+    if (bytes_ > parts_.options.rebuild_memory && !needs_all_ && !co_await store_ready()) co_return false;
     co_return bytes_ <= parts_.options.rebuild_memory;
   }
 
@@ -87,7 +90,7 @@ class Rebuild {
       co_return true;
     }
     if (!planned_.add(id)) {
-      has_cycle_ = has_cycle_ || !levels_.contains(id);
+      needs_all_ = needs_all_ || !levels_.contains(id);
       co_return true;
     }
     if (!co_await make_room()) co_return false;
@@ -111,9 +114,18 @@ class Rebuild {
       bytes_ -= bytes;
     }
     size_t level = 0;
+    // One that copies from it and cannot be made does not bar it. Its old version then stays, for what text
+    // that still has, and the next check names what is lost.
+    const bool may_go_alone = id == lost_ && used < kMaxPackVersion && !co_await has_gone_alone(id);
+    bool has_all = true;
     for (const PackId other : leaning) {
-      if (!co_await plan(other)) co_return false;
+      has_all = co_await plan(other) && has_all;
+      if (!has_all && (!may_go_alone || needs_all_)) co_return false;
       if (levels_.contains(other)) level = std::max(level, levels_.at(other) + 1);
+    }
+    if (!has_all) {
+      may_lack_copied_text_.add(id);
+      goes_alone_ = true;
     }
     if (waits_empty) {
       if (!co_await make_room() || !co_await pack.take_up(roots.catalogues)) co_return false;
@@ -138,6 +150,22 @@ class Rebuild {
         highest = std::max(highest, version);
     });
     co_return has_note&& highest == 0 ? kMaxPackVersion - 1 : highest;
+  }
+
+  // Whether a sound version stands behind the damaged one that readers take first.
+  Task<bool> has_gone_alone(PackId pack) {
+    if (!measured_.contains(pack)) co_return false;
+    for (uint32_t version = measured_.at(pack) + 1; version <= kMaxPackVersion; ++version) {
+      try {
+        const std::string key = pack_key(pack, version);
+        const auto object = co_await of_pack(pack, parts_.bucket.store.get(key, Urgency::kBackground));
+        if (!object) continue;
+        co_await verify_pack(parts_.bucket.key, pack, *object);
+        co_return true;
+      } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it serves nothing.
+      }
+    }
+    co_return false;
   }
 
   // Returns whether its directory can be read.
@@ -229,17 +257,28 @@ class Rebuild {
     const PackId pack = ready.pack;
     ObjectStore& store = parts_.bucket.store;
     // The note goes first, so a store that takes no writes uses up no versions.
-    co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
-    if (may_lack_copied_text_.contains(pack)) co_await keep_earlier_versions(parts_.kv, pack);
+    if (may_lack_copied_text_.contains(pack)) {
+      co_await write_kept_note(store, pack);
+      co_await keep_earlier_versions(parts_.kv, pack);
+    } else {
+      co_await write_hollow_note(store, pack);
+    }
     // A hollowing that begins before this has landed copies the old version, and must not end as the highest.
     uint32_t made = 0;
+    uint64_t size = 0;
     do {
-      made = (co_await allot_to_healing(parts_.kv, pack, ready.used)).value_or(0);
-      if (made == 0) co_return false;
-      co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
+      const auto allotment = co_await allot_to_healing(parts_.kv, pack, ready.used);
+      if (!allotment) co_return false;
+      made = allotment->version;
+      Chain object = co_await offload(
+          Pool::kCompute, [&] { return with_size_of_its_own(parts_.bucket.key, *allotment, ready.object); });
+      size = size_of(object);
+      co_await store.put(pack_key(pack, made), std::move(object), Urgency::kData);
     } while (made<kMaxPackVersion&& co_await last_version(parts_.kv, pack)> made);
     if (measured_.contains(pack)) {
-      if (measured_.at(pack) < made) replacements_.begin(pack, measured_.at(pack), made);
+      const bool is_still_needed = goes_alone_ && pack == lost_;
+      if (measured_.at(pack) < made && !is_still_needed)
+        replacements_.begin(pack, measured_.at(pack), made, size);
       co_return true;
     }
     try {
@@ -247,7 +286,7 @@ class Rebuild {
     } catch (const PackRefused&) {
       co_return true;
     } catch (const PackError&) {
-      replacements_.begin(pack, 0, made);  // Readers take no other in place of the highest.
+      replacements_.begin(pack, 0, made, size);  // Readers take no other in place of the highest.
     }
     co_return true;
   }
@@ -256,11 +295,13 @@ class Rebuild {
   const OtherLosses& others_;
   Replacements& replacements_;
   FrameSource frames_;
+  PackId lost_;
   ObjectSet planned_;
   std::map<PackId, size_t> levels_;  // Of those that are made. Each is above all that lean on its holes.
   ObjectSet stored_;
   ObjectSet may_lack_copied_text_;
-  bool has_cycle_ = false;               // Unreadable packs may each be taken to lean on the other.
+  bool goes_alone_ = false;              // The lost pack is stored without one that copies from it.
+  bool needs_all_ = false;               // One that is made counts on another that is not, as in a cycle.
   std::map<PackId, uint32_t> measured_;  // The versions whose directories were read.
   uint64_t bytes_ = 0;
   std::map<size_t, std::vector<Ready>> ready_;  // By level.
@@ -268,16 +309,16 @@ class Rebuild {
 
 }  // namespace
 
-void Replacements::begin(PackId pack, uint32_t old, uint32_t made) {
-  tasks_.spawn(deliver(replace(pack, old, made), outcomes_[pack]));
+void Replacements::begin(PackId pack, uint32_t old, uint32_t made, uint64_t made_size) {
+  tasks_.spawn(deliver(replace(pack, old, made, made_size), outcomes_[pack]));
 }
 
 Task<> Replacements::wait() {
   for (const auto& [pack, outcome] : outcomes_) co_await outcome.get();
 }
 
-Task<> Replacements::replace(PackId pack, uint32_t old, uint32_t made) {
-  if (!co_await delete_replaced(bucket_, pack, old, made))
+Task<> Replacements::replace(PackId pack, uint32_t old, uint32_t made, uint64_t made_size) {
+  if (!co_await delete_replaced(bucket_, pack, old, made, made_size))
     throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version",
                 pack_key(pack, old));
 }

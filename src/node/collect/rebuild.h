@@ -15,14 +15,14 @@ class Replacements {
  public:
   explicit Replacements(Bucket bucket) : bucket_(bucket) {}
 
-  void begin(PackId pack, uint32_t old, uint32_t made);
+  void begin(PackId pack, uint32_t old, uint32_t made, uint64_t made_size);
   bool has_begun(PackId pack) const { return outcomes_.contains(pack); }
 
   // For all that have begun. Throws if an old version had to stay.
   Task<> wait();
 
  private:
-  Task<> replace(PackId pack, uint32_t old, uint32_t made);
+  Task<> replace(PackId pack, uint32_t old, uint32_t made, uint64_t made_size);
 
   Bucket bucket_;
   std::map<PackId, Promise<>> outcomes_;
@@ -36,7 +36,8 @@ struct OtherLosses {
 };
 
 // Returns the packs that it has stored. It stores only those that it can prove to serve every point that
-// needs no other lost object. The old version of `pack` itself may still be there: see `replacements`.
+// needs no other lost object, and no text of the lost pack that cannot be had any more. The old version of
+// `pack` itself may still be there: see `replacements`.
 Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, OtherLosses others,
                                       Replacements& replacements);
 

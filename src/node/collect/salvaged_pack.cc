@@ -3,8 +3,9 @@
 #include <ranges>
 
 #include "base/runtime/offload.h"
+#include "base/util/mistakes.h"
 #include "stored/format/lz4_record.h"
-#include "stored/pack/pack_file.h"
+#include "stored/pack/unsent_pack.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/walk.h"
 
@@ -145,6 +146,7 @@ bool SalvagedPack::take(const Record& record, const std::vector<Wanted>& wanted)
     const Bytes bytes = Bytes::copy_of(record.payload.slice(skip, piece.length));
     if (piece_checksum(bytes) != piece.checksum) return false;
     if (found_[piece.offset].size() < bytes.size()) found_[piece.offset] = bytes;
+    pieces_.insert(piece);
     known_.add({piece.offset, piece.length});
     end_ = std::max(end_, piece.offset + piece.length);
   }
@@ -189,7 +191,17 @@ std::optional<Chain> SalvagedPack::assemble() const {
     const Frame frame{.steps = {{.length = static_cast<uint32_t>(range.length)}}, .literals = content};
     sealed.push_back({range, {}, seal_frame(parts_.bucket.key, range, frame, kCompressionLevel)});
   }
-  return assemble_pack(parts_.bucket.key, sealed, has_holes() ? bytes() : 0);
+  Chain object = assemble_pack(parts_.bucket.key, sealed, has_holes() ? bytes() : 0);
+  read_back(object);
+  return object;
+}
+
+void SalvagedPack::read_back(const Chain& object) const try {
+  const UnsentPack made(parts_.bucket.key, pack_, object);
+  const auto by_frame = made.sort_by_frame({pieces_.begin(), pieces_.end()});
+  for (size_t frame = 0; frame < by_frame.size(); ++frame) made.require_pieces(frame, by_frame[frame]);
+} catch (const Error& error) {
+  throw report_mistake(fmt::format("a rebuilt pack does not read back: {}", error.what()));
 }
 
 }  // namespace varve

@@ -3,8 +3,11 @@
 // The rest are its holes: the text of its folds, and writes that no journal has or no timeline names.
 #pragma once
 
+#include <set>
+
 #include "base/util/range_set.h"
 #include "node/collect/collector.h"
+#include "stored/format/recipe.h"
 
 namespace varve {
 
@@ -30,8 +33,8 @@ class SalvagedPack {
   bool has(Range range) const { return known_.contains(range); }
   bool has_holes() const { return !has({0, end_}); }
 
-  // A pack that copies from nothing, with zeros in the holes. Nothing if no pack can hold that. Any thread
-  // may call it.
+  // A pack that copies from nothing, with zeros in the holes. Nothing if no pack can hold that. Each piece is
+  // read back from it. Any thread may call it.
   std::optional<Chain> assemble() const;
 
   // A piece of the pack, and where it lies in its write.
@@ -44,10 +47,12 @@ class SalvagedPack {
   Task<> gather_group(const Catalogue& catalogue);
   bool take(const Record& record, const std::vector<Wanted>& wanted);
   std::vector<PackRange> cut_frames() const;
+  void read_back(const Chain& object) const;
 
   const Collector::Parts& parts_;
   PackId pack_;
   std::map<uint64_t, Bytes> found_;  // By offset in the pack's content.
+  std::set<Piece> pieces_;           // As the timelines name them.
   RangeSet known_;
   std::map<uint64_t, uint64_t> frame_ends_;  // By their starts.
   uint64_t end_ = 0;

@@ -100,12 +100,11 @@ Task<bool> history_remains(Bucket bucket, std::vector<Catalogue> catalogues) {
 }
 
 // A host that has lost power may lack saved writes that only the journals have, until its splitter is back.
-Task<> note_silent_hosts(ClusterClient& cluster, std::string group,
-                         std::map<std::string, std::string>& losses) {
-  const LogStatus log = co_await cluster.call_leader(group, LogStatusRequest{}, kPatience);
+Task<std::set<std::string>> find_silent_hosts(ClusterClient& cluster, std::string group,
+                                              const GroupState& state) {
   std::set<std::string> hosts;
-  auto next = log.state.volumes.begin();
-  co_await parallel_for(log.state.volumes.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
+  auto next = state.volumes.begin();
+  co_await parallel_for(state.volumes.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
     const VolumeState& volume = next++->second;
     try {
       if (volume.attached && !volume.given_up)
@@ -115,10 +114,38 @@ Task<> note_silent_hosts(ClusterClient& cluster, std::string group,
       hosts.insert(volume.host);
     }
   });
-  if (hosts.empty()) co_return;
-  losses[group] =
-      fmt::format("the splitter on {} is silent, and may need saved writes that only the journals have",
-                  fmt::join(hosts, " and on "));
+  co_return hosts;
+}
+
+// The hosts send the present again, but not these moments, which someone has asked for. Until the log
+// forgets, they restore as far as the nodes have their bytes.
+Task<std::vector<std::string>> find_unshipped_bookmarks(Kv& kv, const GroupInfo& group,
+                                                        const GroupState& state) {
+  const Catalogue last = (co_await load<CatalogueRecord>(kv, catalogue_key(group.name))).value.catalogue;
+  const Timestamp shipped = last.group.id == group.id ? last.state.time : Timestamp{};
+  std::vector<std::string> names;
+  if (std::ranges::none_of(state.volumes, [&](const auto& one) { return one.second.written_at > shipped; }))
+    co_return names;
+  const StoredBookmarks stored = co_await load_bookmarks(kv, group.id);
+  for (const Bookmark& bookmark : stored.value.bookmarks) {
+    if (bookmark.time > shipped && (bookmark.pinned || !bookmark.scheduled)) names.push_back(bookmark.name);
+  }
+  co_return names;
+}
+
+Task<> note_losses(Kv& kv, ClusterClient& cluster, GroupInfo group,
+                   std::map<std::string, std::string>& losses) {
+  const LogStatus log = co_await cluster.call_leader(group.name, LogStatusRequest{}, kPatience);
+  std::vector<std::string> found;
+  if (const auto hosts = co_await find_silent_hosts(cluster, group.name, log.state); !hosts.empty()) {
+    found.push_back(
+        fmt::format("the splitter on {} is silent, and may need saved writes that only the journals have",
+                    fmt::join(hosts, " and on ")));
+  }
+  if (const auto names = co_await find_unshipped_bookmarks(kv, group, log.state); !names.empty())
+    found.push_back(fmt::format("only the journals have the last writes before {0}@{1}", group.name,
+                                fmt::join(names, " and " + group.name + "@")));
+  if (!found.empty()) losses[group.name] = fmt::to_string(fmt::join(found, ", and "));
 }
 
 Task<std::map<std::string, std::string>> find_losses(const Collector::Parts& parts, ClusterClient& cluster,
@@ -126,12 +153,12 @@ Task<std::map<std::string, std::string>> find_losses(const Collector::Parts& par
   const auto groups = co_await load_all<GroupInfo>(parts.kv, group_key(""));
   std::map<std::string, std::string> losses;
   co_await parallel_for(groups.size(), kGroupsAtOnce * kGroupsAtOnce,
-                        [&](size_t index) { return note_silent_hosts(cluster, groups[index].name, losses); });
+                        [&](size_t index) { return note_losses(parts.kv, cluster, groups[index], losses); });
   if (const auto refused = unaccepted(losses, request.accepted_losses)) {
     throw Error(
         ErrorCode::kFailed,
-        "the bucket is empty, but protection does not start over yet: {}start each such splitter first, or "
-        "give those writes up for good with{}",
+        "the bucket is empty, but protection does not start over yet: {}first start any such splitter, and "
+        "restore and then delete any such bookmark, or give those writes up for good with{}",
         refused->what, refused->flags);
   }
   co_return losses;

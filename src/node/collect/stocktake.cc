@@ -5,6 +5,7 @@
 #include "clients/s3/answers.h"
 #include "node/catalogue/continuity.h"
 #include "node/collect/hollow.h"
+#include "node/collect/kept_note.h"
 #include "node/collect/mark.h"
 #include "stored/catalogue/writer_id.h"
 #include "stored/pack/pack_file.h"
@@ -181,12 +182,16 @@ Task<std::vector<std::string>> Stocktake::find_superseded(ObjectSet kept, Collec
     const auto& [lower, higher] = superseded_[index];
     if (kept.contains(lower.id)) co_return;
     if (co_await look_for(bucket_.store, lower.key(), Urgency::kBackground) == Lookup::kAbsent) co_return;
+    if (co_await has_kept_note(bucket_.store, lower.id))
+      co_return;  // An adopter's listing may have been late.
     const auto room = co_await memory.acquire(lower.size + higher.size);
     try {
       const std::optional<Bytes> object =
           co_await of_pack(higher.id, bucket_.store.get(higher.key(), Urgency::kBackground));
       if (!object) co_return;
       report.downloaded_bytes += object->size();
+      // The listing may be of another upload of that version, on another disk. See versions.h.
+      if (higher.version == kMaxPackVersion && object->size() != higher.size) co_return;
       co_await verify_pack(bucket_.key, higher.id, *object);
       if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory, report)) {
         report.problems.push_back(

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/access/credential_list.h"
 #include "node/collect/last_look.h"
 #include "node/collect/read_back.h"
 #include "node/collect/trace.h"
@@ -111,7 +112,20 @@ Task<bool> UpkeepClient::is_usable() {
   } catch (const Error& error) {
     note_failure(error, began);
   }
+  has_failed_probe_ = !trouble_.empty();
+  try {
+    if (trouble_.empty() && kv_ != nullptr)
+      co_await with_timeout(kPingPatience, "asking", note_certificate());
+  } catch (const Error& error) {
+    spdlog::debug("the certificate of {} is noted at the next probe: {}", address_, error.what());
+  }
   co_return trouble_.empty();
+}
+
+// It has no etcd in which to say so itself.
+Task<> UpkeepClient::note_certificate() {
+  const Identity peer = (co_await rpc_.network().connect(address_))->peer();
+  if (!peer.serial.empty()) co_await put_in_service(*kv_, peer, peer.serial);
 }
 
 Task<> UpkeepClient::watch_alive() {

@@ -2,6 +2,7 @@
 // link. It has no journal, no etcd and no say: it only answers the nodes. See docs/upkeep.md.
 #pragma once
 
+#include "clients/etcd/kv.h"
 #include "node/collect/rewriter.h"
 #include "node/collect/sound_packs.h"
 
@@ -48,13 +49,16 @@ class UpkeepNode {
 // A node's side of it.
 class UpkeepClient {
  public:
-  // `address` is empty if there is none.
-  UpkeepClient(RpcClient& rpc, Bucket bucket, Address address)
-      : rpc_(rpc), bucket_(bucket), address_(std::move(address)) {}
+  // `address` is empty if there is none. It notes in `kv` which certificate that runs on.
+  UpkeepClient(RpcClient& rpc, Bucket bucket, Address address, Kv* kv = nullptr)
+      : rpc_(rpc), bucket_(bucket), address_(std::move(address)), kv_(kv) {}
 
   // Whether it has lately shown that it uses this bucket, and has not failed since.
   Task<bool> is_usable();
   const std::string& trouble() const { return trouble_; }
+
+  // The trouble is that of a probe, so the next one can show that it is over. A job's takes another job.
+  bool has_failed_probe() const { return has_failed_probe_; }
 
   // Nothing if it is not usable, fails or takes too long. Throws only kDamaged.
   template <class Request>
@@ -78,13 +82,16 @@ class UpkeepClient {
  private:
   static constexpr Duration kPatience = 10min;
 
+  Task<> note_certificate();
   Task<> watch_alive();
   void note_failure(const Error& error, Instant began);
 
   RpcClient& rpc_;
   Bucket bucket_;
   Address address_;
+  Kv* kv_;
   std::string trouble_;
+  bool has_failed_probe_ = false;
   Instant known_until_ = Instant::min();
   Semaphore probing_{1};
 };

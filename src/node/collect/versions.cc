@@ -10,6 +10,7 @@ constexpr std::string_view kAllottedPrefix = "collection/allotted/";
 constexpr std::string_view kUsedPrefix = "collection/used/";
 constexpr std::string_view kKeptPrefix = "collection/kept/";  // Before the key of a pack, with no value.
 constexpr uint32_t kSerialsInRow = 1024;
+constexpr size_t kDistinctSizes = 1024;
 
 // Only release 0.1.0 wrote these.
 constexpr std::array kOldKeys = {"collection/versions", "collection/unlisted"};
@@ -81,10 +82,28 @@ Task<std::optional<Allotment>> allot_to_hollowing(Kv& kv, PackId pack, uint32_t 
   return allot(kv, pack, stored, kMaxPackVersion - 1);
 }
 
-Task<std::optional<uint32_t>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored) {
-  if (const auto allotment = co_await allot(kv, pack, stored, kMaxPackVersion)) co_return allotment->version;
-  if (co_await last_version(kv, pack) < kLastIsHealings) co_return std::nullopt;
-  co_return kMaxPackVersion;
+Task<std::optional<Allotment>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored) {
+  if (const auto allotment = co_await allot(kv, pack, stored, kMaxPackVersion)) co_return allotment;
+  while (true) {
+    const auto [allotted, revision] = co_await load<Allotted>(kv, key_of(pack));
+    if (allotted.second < kLastIsHealings) co_return std::nullopt;
+    if (const auto taken = co_await replace(kv, key_of(pack), revision, Allotted(pack, allotted.second + 1)))
+      co_return Allotment{pack, kMaxPackVersion, allotted.second, *taken,
+                          allotted.second + 1 - kLastIsHealings};
+  }
+}
+
+// The padding is hooks, which are only hints. Each takes a byte, but a length that grows may skip a size.
+Chain with_size_of_its_own(const Key& key, const Allotment& allotment, const Chain& object) {
+  if (allotment.version < kMaxPackVersion) return object;
+  const PackTail whole = open_whole(key, allotment.pack, flatten(object));
+  std::vector<SealedFrame> frames;
+  for (const FrameEntry& entry : whole.directory.frames)
+    frames.push_back({entry.content, entry.bases, {whole.find(entry.stored).value()}});
+  for (;; frames.front().hooks.push_back(0)) {
+    Chain padded = assemble_pack(key, frames, whole.directory.kept_bytes);
+    if (size_of(padded) % kDistinctSizes == allotment.repeats % kDistinctSizes) return padded;
+  }
 }
 
 Task<bool> claim_version(Kv& kv, Allotment& allotment) {

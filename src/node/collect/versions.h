@@ -8,6 +8,7 @@
 
 #include "clients/etcd/table.h"
 #include "stored/catalogue/object_set.h"
+#include "stored/format/cipher.h"
 
 namespace varve {
 
@@ -16,9 +17,11 @@ struct Allotment {
   uint32_t version = 0;
   uint32_t before = 0;  // What etcd said until then.
   Revision revision;
+  uint32_t repeats = 0;  // Earlier allotments of the same version.
 };
 
-// In place of the last version's number, once healing has taken it. Earlier releases take it for too high.
+// In place of the last version's number, once healing has taken it, and one more for each later time. Earlier
+// releases take it for too high.
 constexpr uint32_t kLastIsHealings = 1U << 30;
 
 // The highest version that is allotted or has been stored. Zero if etcd knows of none.
@@ -26,7 +29,11 @@ Task<uint32_t> last_version(Kv& kv, PackId pack);
 
 // The version after `stored` and after any that etcd knows of. Nothing if none is left for that purpose.
 Task<std::optional<Allotment>> allot_to_hollowing(Kv& kv, PackId pack, uint32_t stored);
-Task<std::optional<uint32_t>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored);
+Task<std::optional<Allotment>> allot_to_healing(Kv& kv, PackId pack, uint32_t stored);
+
+// A listing shows no more than a key and a size. So each upload of the last version is padded to a size of
+// its own: a rebuilt pack's `object`, as it is to be sent under that allotment. Any thread may call it.
+Chain with_size_of_its_own(const Key& key, const Allotment& allotment, const Chain& object);
 
 // Call it once the content is fixed. False if a later version has been allotted, or if this one was claimed
 // before this process went back to a snapshot with its memory.
@@ -38,8 +45,8 @@ Task<> release_version(Kv& kv, Allotment allotment, bool is_stored);
 // Keeps that version, and the lower ones, from being allotted.
 Task<> skip_version(Kv& kv, PackId pack, uint32_t version);
 
-// For a pack that is rebuilt without text that a lost pack may copy. If both come back, its old version is
-// needed.
+// For a pack that is rebuilt without text that another may copy, which cannot be rebuilt. If its old version
+// comes back, that is needed.
 Task<> keep_earlier_versions(Kv& kv, PackId pack);
 Task<ObjectSet> load_packs_with_kept_versions(Kv& kv);
 

@@ -84,6 +84,11 @@ Task<EtcdMove> Conference::await_move() {
   co_return EtcdMove::kWait;
 }
 
+bool Conference::has_seen_waiting(const Address& endpoint) const {
+  const size_t member = std::ranges::find(listed_, endpoint, &ListedMember::endpoint) - listed_.begin();
+  return member < listed_.size() && members_[member].seen_waiting;
+}
+
 void Conference::see(size_t member, EtcdPeerView view) {
   if (std::exchange(members_[member], view) != view) changed_at_ = now();
 }

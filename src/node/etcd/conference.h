@@ -32,6 +32,9 @@ class Conference {
 
   const MemberList& newest_list() const { return own_.list; }
 
+  // If so, the etcd that ran at this address for clients, before the conference began, has ended.
+  bool has_seen_waiting(const Address& endpoint) const;
+
   // That of the first voter, on which all founders agree.
   const std::string& founding_token() const { return founding_token_; }
 

@@ -5,6 +5,7 @@
 #include "base/io/local_disk.h"
 #include "config/text.h"
 #include "node/etcd/conference.h"
+#include "node/etcd/database.h"
 
 namespace varve {
 namespace {
@@ -89,6 +90,8 @@ class Preparation {
     options.patience = 2s;
     Etcd others(options);
     std::optional<EtcdMove> move;
+    Versioned<MemberList> listed;
+    EtcdReturn way_back = EtcdReturn::kJoinAsNew;
     {
       const RaftDisk& told = has_failed_trial_ ? kStalestDisk : disk;
       Conference conference(config_,
@@ -97,12 +100,18 @@ class Preparation {
         co_return co_await conference.await_move();
       };
       move = co_await race(await_move(), pass_barrier(others));
-      if (move) co_await sleep_for(150ms);  // So that our last answers reach the others.
+      if (!move) {
+        list_ = conference.newest_list();
+        listed = co_await follow_members(others, config_);
+        list_ = listed.value;
+        if (own_entry().state == State::kVoting) way_back = co_await choose_return(others, disk, conference);
+      }
+      co_await sleep_for(150ms);  // So that our last answers reach the others.
       if (move == EtcdMove::kFound) co_return found(conference.founding_token());
-      list_ = conference.newest_list();
+      if (move) list_ = conference.newest_list();
     }
     // From here on the disk may be disowned, so it no longer counts in the others' choice.
-    if (!move) co_return co_await come_back(others, disk);
+    if (!move) co_return co_await come_back(others, listed, way_back);
     if (move == EtcdMove::kResume) co_return co_await resume();
     co_return std::nullopt;
   }
@@ -131,32 +140,35 @@ class Preparation {
         {fmt::format("--initial-cluster={}", fmt::join(founders, ",")), "--initial-cluster-token=" + token});
   }
 
-  Task<CommandLine> come_back(Etcd& others, RaftDisk disk) {
-    const Versioned<MemberList> listed = co_await follow_members(others, config_);
-    list_ = listed.value;
+  Task<EtcdReturn> choose_return(Etcd& others, const RaftDisk& disk, const Conference& conference) {
+    for (const Instant began = now();; co_await sleep_for(100ms)) {
+      const EtcdReturn move = choose_etcd_return(co_await look(others, disk, conference), now() - began);
+      if (move != EtcdReturn::kWait) co_return move;
+    }
+  }
+
+  Task<CommandLine> come_back(Etcd& others, Versioned<MemberList> listed, EtcdReturn move) {
     if (own_entry().state == State::kLeaving) throw_no_member();
-    if (own_entry().state == State::kInvited) {
-      co_await require_room_for_one(others);
-      co_return co_await join_as_new(others, listed);
-    }
-    EtcdReturn move = EtcdReturn::kWait;
-    for (const Instant began = now(); move == EtcdReturn::kWait;) {
-      move = choose_etcd_return(co_await look(others, disk), now() - began);
-      if (move == EtcdReturn::kWait) co_await sleep_for(100ms);
-    }
-    if (move == EtcdReturn::kKeepIdentity) {
+    if (own_entry().state == State::kInvited) co_await require_room_for_one(others);
+    if (move == EtcdReturn::kKeepIdentity && !is_damaged_) {
       spdlog::info("the other members hold all that this one may have forgotten: starting on its disk");
       if (co_await passes_trial()) co_return command();
     }
     co_return co_await join_as_new(others, listed);
   }
 
-  Task<ReturnFacts> look(Etcd& others, const RaftDisk& disk) {
+  // A refused connection shows no death, since a firewall may refuse for a member that is only paused.
+  Task<ReturnFacts> look(Etcd& others, const RaftDisk& disk, const Conference& conference) {
     ReturnFacts facts{.log = disk.log};
-    for (const Address& silent : co_await others.silent_members()) {
-      if (co_await knock_at(silent) != PortState::kClosed) facts.may_have_rival = true;
+    const std::vector<EtcdMember> raft = co_await others.members();
+    const bool did_all_pass_barrier = raft.size() - 1 <= majority_of(raft.size());
+    if (!did_all_pass_barrier) {
+      for (const Address& silent : co_await others.silent_members()) {
+        if (silent != own_entry().endpoint && !conference.has_seen_waiting(silent))
+          facts.may_have_rival = true;
+      }
     }
-    for (const EtcdMember& member : co_await others.members()) {
+    for (const EtcdMember& member : raft) {
       if (member.id == disk.member_id && member.peer_urls == std::vector{url_of(config_.member)})
         facts.is_member = true;
     }
@@ -197,7 +209,8 @@ class Preparation {
   CommandLine program_;
   fs::path token_file_ = config_.data_dir / "founding-token";
   MemberList list_ = remembered_members(config_);
-  bool has_failed_trial_ = false;
+  bool is_damaged_ = is_database_damaged(config_.data_dir);
+  bool has_failed_trial_ = is_damaged_;
   std::string complaint_;
 };
 

@@ -1,4 +1,6 @@
 // A node's client of etcd. It follows changes of the members, and remembers them on the node's disk.
+// It also notes its last commit there, and the newest that it has seen of another node, which may not return.
+// An etcd that has forgotten one would give old placements and pins, so from then on no node uses it.
 #pragma once
 
 #include <set>
@@ -26,7 +28,23 @@ class NodeEtcdClient : public Etcd {
  public:
   NodeEtcdClient(const EtcdOptions& options, Disk& disk, SeenOfEtcd seen);
 
+  Task<std::optional<KvEntry>> get(std::string key) override;
+  Task<KvListing> list(std::string prefix) override;
+  Task<std::optional<Revision>> commit(KvTransaction transaction) override;
+
+  // Throws kFailed, with the reason, if the nodes refuse this etcd.
+  Task<std::vector<std::string>> silent_members() override;
+
  private:
+  enum class Verdict : uint8_t { kNone, kSound, kWentBack };
+
+  Task<> load_marks();
+  Task<> keep_mark();
+  Task<> keep_witnessed();
+  Task<> judge();
+  Task<> require_sound();
+  Task<> seal_once_switched();
+  Task<> seal_what_is_left();
   Task<> follow();
   Task<> save(SeenOfEtcd found);
 
@@ -34,6 +52,14 @@ class NodeEtcdClient : public Etcd {
   std::vector<Address> configured_;
   SeenOfEtcd seen_;
   bool has_complained_ = false;
+  Verdict verdict_ = Verdict::kNone;
+  bool is_sealing_ = false;
+  Revision noted_;  // Of the mark, when it was last written to the disk.
+  std::optional<Instant> noting_since_;
+  Signal mark_changed_;
+  EtcdMark witnessed_;  // The newest of the others'. An etcd that goes back loses its newest changes first.
+  EtcdMark newest_listed_;  // By one member.
+  Signal listed_;
   Scope tasks_;
 };
 

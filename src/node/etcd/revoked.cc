@@ -5,9 +5,11 @@
 
 #include <set>
 
+#include "base/runtime/scope.h"
 #include "clients/net/openssl.h"
 #include "config/text.h"
 #include "node/access/credential_list.h"
+#include "node/etcd/connections.h"
 
 namespace varve {
 namespace {
@@ -18,6 +20,9 @@ using List = Owned<X509_CRL, X509_CRL_free>;
 using Serials = std::set<std::string>;
 
 constexpr Duration kLookEvery = 5s;
+
+// In this time the revocation's other entries are written, and the node hears of it and stops.
+constexpr Duration kLastWords = 2s;
 
 fs::path list_file(const EtcdConfig& config) { return config.data_dir / "tls" / "revoked.crl"; }
 
@@ -79,14 +84,28 @@ std::vector<std::string> revocation_flags(const EtcdConfig& config) {
   return {"--client-crl-file=" + list_file(config).string(), "--peer-crl-file=" + list_file(config).string()};
 }
 
-Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd) {
+Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd, pid_t member) {
+  // etcd reads the list only for a new connection, and does not tell whose an open one is. So all connect
+  // again.
+  const auto close_all = [member]() -> Task<> {
+    co_await sleep_for(kLastWords);
+    try {
+      close_connections(member);
+    } catch (const Error& error) {
+      spdlog::error("restart this member, since a revoked node may still be connected to it: {}",
+                    error.what());
+    }
+  };
+  Scope closings;
   Mirror<Credential> known(etcd, credential_key(""));
   for (Serials revoked;; co_await known.changed().wait_for(kLookEvery)) {
     std::optional<Serials> listed = read_list(config);
     if (listed) revoked.insert(listed->begin(), listed->end());
     for (std::string& serial : revoked_for_etcd(known.all())) revoked.insert(std::move(serial));
     try {
-      if (listed != revoked) write_list(config, revoked);
+      if (listed == revoked) continue;
+      write_list(config, revoked);
+      closings.spawn(close_all());
     } catch (const Error& error) {
       spdlog::error("this member may let a revoked node in: {}", error.what());
     }

@@ -14,7 +14,7 @@ void prepare_revocation_list(const EtcdConfig& config);
 
 std::vector<std::string> revocation_flags(const EtcdConfig& config);
 
-// Runs for ever, beside the member.
-Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd);
+// Runs for ever, in a child of `member`. Whenever the list has grown, it closes the member's connections.
+Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd, pid_t member);
 
 }  // namespace varve

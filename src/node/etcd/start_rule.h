@@ -28,7 +28,7 @@ struct ReturnFacts {
   RaftLogEnd log;
   bool is_member = false;       // The id on its disk is the one that etcd lists at its address.
   uint64_t term = 0;            // Of the barrier, or later.
-  bool may_have_rival = false;  // Another member is neither stopped nor seen to follow the leader.
+  bool may_have_rival = false;  // Another member has been seen neither to wait nor to follow the leader.
 };
 
 enum class EtcdReturn : uint8_t { kWait, kKeepIdentity, kJoinAsNew };

@@ -21,7 +21,11 @@ DrillService::DrillService(Kv& kv, Directory& directory, RpcServer& server,
 
 Task<Done> DrillService::record(RecordDrillRequest request) {
   Drill& drill = request.drill;
-  drill.group = (co_await directory_.find_group(request.group)).id;
+  const GroupId present = (co_await directory_.find_group(request.group)).id;
+  if (drill.group != GroupId{} && drill.group != present)
+    throw Error(ErrorCode::kNotFound, "the {} that was drilled has been deleted, so no result is kept",
+                request.group);
+  drill.group = present;
   drill.ended = cluster_time_();
   drill.message.resize(std::min(drill.message.size(), kLongestMessage));
   const std::string key = fmt::format("{}{}", kPrefix, request.group);

@@ -8,7 +8,7 @@
 namespace varve {
 
 struct Drill {
-  GroupId group;
+  GroupId group;    // A request of a release up to 0.4.0 has none.
   Timestamp ended;  // By the cluster's time.
   bool passed = false;
   std::string message;  // Why it failed.

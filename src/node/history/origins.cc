@@ -20,11 +20,19 @@ namespace {
 constexpr Duration kPatience = 30s;
 constexpr size_t kGroupsAtOnce = 32;
 
+// A fill goes on without etcd, and so do the applications that wait for its reads.
+constexpr Duration kBookmarksPatience = 1s;
+constexpr Duration kPauseAfterSilence = 10s;
+
 // It takes the place of a fill's pin once the disk is whole, and so lets the group be deleted.
 constexpr std::string_view kFilledPinBegins = "filled-";
 
 bool is_of_a_fill(std::string_view pin) {
   return pin.starts_with(kFillPinBegins) || pin.starts_with(kFilledPinBegins);
+}
+
+std::string pin_once_filled(const std::string& pin) {
+  return std::string(kFilledPinBegins) + pin.substr(pin.find('-') + 1);
 }
 
 Bytes grant_for(const Key& key, const std::string& host, const Origin& origin) {
@@ -131,7 +139,7 @@ Task<> release(ClusterClient& cluster, Origin origin) {
   const LogStatus log = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
   const auto all = co_await cluster.call_leader(origin.group, ListBookmarksRequest{}, kPatience);
   const std::string first = origin.bookmark;
-  const std::string second = std::string(kFilledPinBegins) + first.substr(first.find('-') + 1);
+  const std::string second = pin_once_filled(first);
   if (std::ranges::count(all, second, &Bookmark::name) > 0) origin.bookmark = second;
   const auto bookmark = std::ranges::find(all, origin.bookmark, &Bookmark::name);
   if (bookmark == all.end()) co_return;
@@ -199,7 +207,9 @@ void serve_fill_pins(Kv& kv, RpcServer& server) {
 Task<> require_sound_fills(ClusterClient& cluster, std::string group) {
   const LogStatus own = co_await cluster.call_leader(group, LogStatusRequest{}, kPatience);
   FindFillPinsRequest request;
-  for (const auto& [id, volume] : own.state.volumes) request.hosts[group + "/" + volume.name] = volume.host;
+  for (const auto& [id, volume] : own.state.volumes)
+    request.hosts[group + "/" + volume.name] =
+        volume.disk.first_host.empty() ? volume.host : volume.disk.first_host;
   const std::vector<FillPin> pins = co_await cluster.call_any(request, kPatience);
   for (const auto& [user, origin] : pins) {
     const LogStatus source = co_await cluster.call_leader(origin.group, LogStatusRequest{}, kPatience);
@@ -334,8 +344,7 @@ Task<std::shared_ptr<Moment>> HistoryService::open_origin(const Identity& caller
   if (!known) known = std::make_shared<OpenOrigin>(archive_for(0), origin.group, cluster_);
   const std::shared_ptr<OpenOrigin> open = known;
   open->used = now();
-  const auto turn = co_await open->turn.acquire();
-  if (!open->moment) {
+  if (const auto turn = co_await open->turn.acquire(); !open->moment) {
     open->source.outlast_gaps();  // Applications have written on top of it.
     const auto room = co_await room_.openings.acquire();
     if ((co_await open->source.reload())->group.id != origin.group_id)
@@ -347,7 +356,35 @@ Task<std::shared_ptr<Moment>> HistoryService::open_origin(const Identity& caller
                   origin.group);
     open->moment = std::move(moment);
   }
+  co_await require_not_withdrawn(caller, origin, *open);
   co_return std::shared_ptr<Moment>(open, open->moment.get());
+}
+
+// Another host's volume may be read only while the point has the reader's pin, or the bookmark that gives it.
+Task<> HistoryService::require_not_withdrawn(const Identity& caller, const Origin& origin, OpenOrigin& open) {
+  const auto& volumes = open.source.newest_state().volumes;
+  const auto volume = volumes.find(origin.volume);
+  if (origin.bookmark.empty() || (volume != volumes.end() && volume->second.host == caller.name)) co_return;
+  if (!open.bookmarks) open.bookmarks = (co_await open.source.catalogue())->bookmarks;
+  const auto is_given = [&] {
+    return std::ranges::any_of(*open.bookmarks, [&](const Bookmark& each) {
+      return each.name == origin.bookmark || each.name == pin_once_filled(origin.bookmark) ||
+             (each.name == bookmark_for_host(caller.name) && each.time == origin.time);
+    });
+  };
+  if (now() < open.bookmarks_last_until && is_given()) co_return;
+  try {
+    open.bookmarks = co_await cluster_.call_leader(origin.group, ListBookmarksRequest{}, kBookmarksPatience);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kNotFound) open.bookmarks->clear();
+    if (!is_given()) throw;
+    open.bookmarks_last_until = now() + kPauseAfterSilence;
+  }
+  if (is_given()) co_return;
+  throw Error(
+      ErrorCode::kNotFound,
+      "that point is no longer given to {0}. To give it again, run `varve bookmark create {1} {2} --at {3}`",
+      caller.name, origin.group, bookmark_for_host(caller.name), format_time(origin.time));
 }
 
 Task<OriginBytes> HistoryService::read_origin(Identity caller, ReadOriginRequest request) {

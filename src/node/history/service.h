@@ -54,12 +54,15 @@ class HistoryService {
     Semaphore turn{1};
     std::unique_ptr<Moment> moment;
     Instant used;
+    std::optional<std::vector<Bookmark>> bookmarks;  // The group's, if a host reads another's volume.
+    Instant bookmarks_last_until = Instant::min();   // If they could not be asked for.
   };
 
   Task<PinnedOrigin> pin_origin(Identity caller, PinOriginRequest request);
   Task<Done> await_commit(Identity caller, AwaitCommitRequest request);
   Task<Done> unpin_origin(Identity caller, UnpinOriginRequest request);
   Task<std::shared_ptr<Moment>> open_origin(const Identity& caller, const Origin& origin);
+  Task<> require_not_withdrawn(const Identity& caller, const Origin& origin, OpenOrigin& open);
   Task<OriginBytes> read_origin(Identity caller, ReadOriginRequest request);
   Task<ChangedRanges> list_changes(Identity caller, ListChangesRequest request);
 

@@ -14,6 +14,11 @@ constexpr uint64_t kSegmentsInJournal = 32;
 constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
 constexpr uint64_t kLeastSegmentSize = 32 * kKiB;
 
+// On a full disk another program takes whatever a restart gives back. So two files stay large enough to be
+// segments again: one for this start, and one for the next.
+constexpr uint64_t kReusableSize = 4 * kLeastSegmentSize;
+constexpr size_t kLeastReusableFiles = 2;
+
 // Released segments may fill a journal of up to 8 GiB, and 8 GiB or a quarter of a larger one. Each costs two
 // descriptors, a read at a start, and a longer search when a pack is healed.
 size_t most_released(uint64_t segments) { return std::max(2 * kSegmentsInJournal, segments / 4); }
@@ -88,11 +93,14 @@ Task<std::vector<Pin>> SegmentPool::open() {
 
   // No segment is written again after a restart, so nothing beyond a torn tail can ever come to life.
   co_await save_manifest();
+  const auto is_reusable = [](const Segment& segment) { return segment.file().size() >= kReusableSize; };
   std::vector<Pin> pins;
   for (Segment& segment : segments_) {
     const uint64_t length = segment.info().length;
     if (length > 0 && segment.needs_table() && segment.file().size() > length) {
-      co_await segment.file().resize(length);
+      const size_t reusable = std::ranges::count_if(segments_, is_reusable);
+      const uint64_t kept = reusable > kLeastReusableFiles ? length : std::max(length, kReusableSize);
+      co_await segment.file().resize(std::min(kept, segment.file().size()));
       co_await segment.file().sync();  // Once it has a table, it is not cut again.
     }
     sealed_bytes_ += segment.file().size();

@@ -18,10 +18,14 @@ struct Part {
 };
 
 std::vector<Part> all_parts() {
-  std::vector<Part> parts = {
-      {"owners/", kLabel},           {"stamps/", kLabel}, {"catalogues/roster/", kCatalogue},
-      {"hollowed/", kHollowNote},    {"ledger/", kHint},  {"doctor/", kHint},
-      {"revocations/", kRevocations}};
+  std::vector<Part> parts = {{"owners/", kLabel},
+                             {"stamps/", kLabel},
+                             {"catalogues/roster/", kCatalogue},
+                             {"hollowed/", kHollowNote},
+                             {"ledger/", kHint},
+                             {"doctor/", kHint},
+                             {"revocations/", kRevocations},
+                             {"mirror/", kCatalogue}};
   for (int digit = 0; digit < 16; ++digit) {
     parts.push_back({fmt::format("{}{:x}", kCataloguesFolder, digit), kCatalogue});
     parts.push_back({fmt::format("{}{:x}", kPackPrefix, digit), kPack});

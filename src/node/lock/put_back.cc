@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kCopiesAtOnce = 32;
 
 Task<> put_back_page(VersionedStore& store, Authenticator authenticate, std::vector<OwnHistory> page,
-                     Timestamp time, const std::string& spared, const BeforeChanging& before_changing) {
+                     Timestamp time, const std::string& spared, const BeforeChanging& before_changing,
+                     const std::map<std::string, std::string>& uncovered) {
   std::vector<OwnKey> hidden;
   std::vector<std::string> later;
   std::vector<VersionName> markers;
@@ -17,6 +18,10 @@ Task<> put_back_page(VersionedStore& store, Authenticator authenticate, std::vec
   for (const auto& [own, history] : page) {
     if (history.key == spared) continue;
     const ObjectVersion* wanted = co_await choose_version(store, history, time, authenticate);
+    if (const auto id = uncovered.find(history.key); wanted == nullptr && id != uncovered.end()) {
+      for (const ObjectVersion& version : history.versions)
+        wanted = version.id == id->second ? &version : wanted;
+    }
     if (wanted == nullptr && own.kind == OwnKey::Kind::kRevocations) {  // None is ever taken back.
       for (const ObjectVersion& version : history.versions) wanted = version.is_marker ? wanted : &version;
     }
@@ -46,9 +51,10 @@ Task<> put_back_page(VersionedStore& store, Authenticator authenticate, std::vec
 }  // namespace
 
 Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared,
-                BeforeChanging before_changing) {
+                BeforeChanging before_changing, std::map<std::string, std::string> uncovered) {
   co_await list_own_versions(store, key, [&](std::vector<OwnHistory> page) {
-    return put_back_page(store, authenticator_for(key), std::move(page), time, spared, before_changing);
+    return put_back_page(store, authenticator_for(key), std::move(page), time, spared, before_changing,
+                         uncovered);
   });
 }
 

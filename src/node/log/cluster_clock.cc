@@ -33,6 +33,9 @@ constexpr Duration kWakeEvery = 250ms;
 constexpr Duration kShortestLeap = 3 * kWakeEvery;
 constexpr Duration kLongLeap = 1min;
 
+// No machine goes back to a snapshot in less.
+constexpr Duration kShortestStandstill = 2s;
+
 // So that a host whose clock races cannot hold writes up.
 constexpr Duration kBetweenFalseAlarms = 10s;
 
@@ -109,6 +112,8 @@ Task<> ClusterClock::watch() {
     if (asleep <= kShortestLeap) continue;
     has_time_ &= asleep <= kLongLeap;
     has_leapt_ = true;
+    if (asleep > kShortestStandstill) standstill_ = {time() - asleep, now()};
+    upset_at_ = now();
     hosts_.forget();
     raise_alarm();
   }
@@ -187,6 +192,7 @@ Task<> ClusterClock::run() {
           if (abs(peer.offset - offset_) <= kTimeTolerance) odd_copies_.erase(node);
         }
       }
+      odd_copies_[self_] = round.at(self_).offset;  // So that unjudged_after() sees it step.
       note_outside();
       weigh_objection();
       compared_.notify();
@@ -204,6 +210,10 @@ Duration ClusterClock::between_rounds() const {
 
 Duration ClusterClock::time_to_notice() const { return between_rounds() + (2 * kLongestUsefulReading); }
 
+std::optional<Timestamp> ClusterClock::overdue_since() const {
+  return time() - borne_out_ > time_to_notice() ? std::optional(borne_out_) : std::nullopt;
+}
+
 // One round speaks for all the logs of a lost leader.
 Task<std::optional<Timestamp>> ClusterClock::unconfirmed_since(Timestamp label) {
   label = std::min(label, time());  // A log may be ahead of the clock.
@@ -215,6 +225,22 @@ Task<std::optional<Timestamp>> ClusterClock::unconfirmed_since(Timestamp label) 
   if (last_pause_ && last_pause_->from < label && label - time_to_notice() < last_pause_->to)
     co_return last_pause_->from;
   co_return borne_out_ < label ? std::optional(borne_out_) : std::nullopt;
+}
+
+Task<bool> ClusterClock::has_run_since(Timestamp label) {
+  const Timestamp asked = time();
+  raise_alarm();
+  co_await wait_until_checked();
+  co_return borne_out_ + kTimeTolerance >= asked&& label <= asked + kTimeTolerance&& now() - upset_at_ >
+      time() - label + kShortestLeap;
+}
+
+// Its end is dated afresh, since the time may have been put right meanwhile.
+std::optional<Timestamp> ClusterClock::standstill_since(Timestamp label) const {
+  if (!standstill_) return std::nullopt;
+  const Timestamp noticed(standstill_->noticed.time_since_epoch() + offset_);
+  return label < std::chrono::floor<std::chrono::microseconds>(noticed) ? std::optional(standstill_->after)
+                                                                        : std::nullopt;
 }
 
 // Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
@@ -278,6 +304,8 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
     const Duration unknown = has_stepped ? peer.round_trip + read.round_trip : 0s;
     const bool has_parted = abs(moved) > kTimeTolerance + unknown;
     has_parted_ |= has_parted;
+    if (has_parted) upset_at_ = now();
+    if (moved > kShortestStandstill + unknown) standstill_ = {confirmed_, now()};
     read.keeps_pace = peer.keeps_pace && !has_parted && node != self_;
   }
   return peer = read;
@@ -318,10 +346,22 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
   }
   const Duration own = round.at(self_).offset;
   const Duration margin = margin_;
+  const Duration before = offset_;
+  const bool is_own_new = lead_of(own) != 0s;
   move_to(offset, round);
   // Its own clock is read with no round trip. So if that has lost a tie, a slow answer must not hide the
   // dispute.
   if ((own == least || own == most) && lead_of(own) == 0s) margin_ = std::min(margin_, margin);
+  // A slow answer's clock was guessed as near to the old time as it could be. If that is on the side of the
+  // new one and allows it, it is no rival.
+  if (is_own_new && offset_ == own) {
+    for (auto& [node, peer] : round) {
+      const bool allows = peer.possible.least <= own && own <= peer.possible.most;
+      if (allows && abs(peer.offset - own) < abs(peer.offset - before))
+        peer.offset = peers_.at(node).offset = own;
+    }
+    std::tie(least, most) = medians_of(offsets_in(round));
+  }
   if (is_held) least = most = offset_;  // It may have been sharpened, and is no rival of its former self.
   if (has_changed()) {
     ++reading_.version;
@@ -350,9 +390,14 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
                  has_parted_ ? "this machine's clocks were off" : "most nodes' clocks have stepped",
                  format_rough_duration(abs(move)));
     if (!has_parted_) {
-      confirmed_ = time();  // Labels kept to the old clocks until now.
+      // The clocks stepped at some time since the last quiet round. read_for() tells the logs.
+      reading_.clock = std::clamp(confirmed_, time() - (now() - started_), time()) + move;
+      reading_.time = move < 0s ? time() : Timestamp{};
+      // Labels kept to the old clocks until now, but a short step forward was over before that.
+      confirmed_ = move < 0s ? time() : std::min(time(), reading_.clock);
       judged_at_ = {};
       judged_lead_ = {};
+      if (move < 0s) hosts_.forget();  // A host's greatest offset would outlast its own step.
     }
     // A label was not off by that much if a copy, which was not paused with us, had it sooner.
     if (witness_ && abs(witness_->answered - witness_->label) < abs(move) / 2 &&
@@ -383,7 +428,7 @@ void ClusterClock::note_event() {
   ++reading_.version;
   reading_.after = confirmed_;
   reading_.outside = {};
-  event_at_ = now();
+  event_at_ = upset_at_ = now();
   false_alarms_.clear();
 }
 

@@ -56,9 +56,20 @@ class ClusterClock {
   // A node that reaches the others finds a pause of its own within this time.
   Duration time_to_notice() const;
 
+  // When most nodes last bore this clock out, if that is longer ago.
+  std::optional<Timestamp> overdue_since() const;
+
   // For a log of which this process was a copy, and whose last write has that label. Nothing, if most nodes
   // have shown since that this machine had not just been paused. Otherwise when they last bore its time out.
   Task<std::optional<Timestamp>> unconfirmed_since(Timestamp label);
+
+  // Whether most nodes show that this machine has neither stood still nor leapt since `label`. Going back to
+  // a snapshot with its memory does the one or the other.
+  Task<bool> has_run_since(Timestamp label);
+
+  // If this machine has stood still since `label`, for long enough to have gone back to a snapshot with its
+  // memory: a time from before that.
+  std::optional<Timestamp> standstill_since(Timestamp label) const;
 
   // Notified after each round.
   Signal& compared() { return compared_; }
@@ -93,6 +104,11 @@ class ClusterClock {
     bool has_failed = false;
   };
 
+  struct Standstill {
+    Timestamp after;
+    Instant noticed;
+  };
+
   Task<> run();
   Duration between_rounds() const;
   void raise_alarm();
@@ -123,6 +139,7 @@ class ClusterClock {
   Duration margin_{};  // How far a round trip may have left `offset_` off.
   Instant started_ = now();
   Instant awake_ = now();
+  Instant upset_at_ = now();     // The last stall, or sign that any clock does not keep pace.
   bool backed_by_most_ = false;  // Most of the listed nodes have once agreed with it.
   bool has_time_ = false;        // `offset_` is more than its own clock's word.
   uint64_t alarms_ = 1;          // Each is answered by a round that begins after it.
@@ -135,6 +152,7 @@ class ClusterClock {
   Duration dispute_{};   // See own_error().
   Timestamp borne_out_;  // When the last round began in which most of all nodes agreed with this one.
   std::optional<Outage> last_pause_;  // From the last such round before it, until the time was put right.
+  std::optional<Standstill> standstill_;
 
   // Since the last round that changed nothing:
   Timestamp confirmed_;      // When that began.
@@ -149,6 +167,7 @@ class ClusterClock {
   Duration outside_rival_{};    // A lead that both the store and the hosts have shown,
   uint64_t rival_version_ = 0;  // the reading that first had it,
   Timestamp rival_after_;       // and when it may have begun.
+  bool is_shared_ = false;      // Several hosts have shown it, so it needs no store.
   std::optional<Search> search_;
   Duration objection_{};    // A lead of the hosts on which the store has not spoken.
   Duration judged_lead_{};  // The last one on which it has.

@@ -27,6 +27,7 @@ struct LogContext {
   Peers peers{directory, rpc};
   ClusterClock clock{self, directory, rpc, bucket ? &bucket->store : nullptr};
   Semaphore repair_turn{1};
+  uint64_t unreserved_bytes = 0;  // Uncommitted in the logs that this node leads: see room_keeper.h.
   StoreAccess* store = nullptr;
   LogNotes* notes = nullptr;
 
@@ -75,6 +76,8 @@ struct LogContext {
     if (mirror.state_age() < kContactIsKnown) return Contact::kUnknown;
     return mirror.is_following() ? Contact::kWorks : Contact::kFails;
   }
+
+  bool are_most_nodes(size_t count) const { return count * 2 > directory.nodes().all().size(); }
 
   bool is_draining(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);

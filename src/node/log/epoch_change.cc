@@ -8,6 +8,7 @@
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
 #include "node/log/salvage.h"
+#include "node/log/standstill.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
@@ -16,6 +17,9 @@ namespace varve {
 namespace {
 
 constexpr int kTriesToSwap = 3;
+
+// A splitter that had been silent for this long when the log ended is not expected to vouch.
+constexpr Duration kLongSilence = 10s;
 
 constexpr uint64_t kPositionJump = uint64_t{1} << 32;
 
@@ -47,14 +51,43 @@ void await_copies(VolumeState& volume, Timestamp whole_until) {
   volume.awaits_copies = true;
 }
 
+// A live copy lacks no saved write unless it has gone back with its memory, which its clock shows. Asking
+// takes a round of readings, so that is done only for volumes whose doubt no vouch would end. Returns those
+// that it clears.
+Task<std::set<VolumeId>> clear_silent_volumes(LogContext& context, const LogEnd& end) {
+  std::set<VolumeId> silent;
+  const auto is_survivor = [&](const UnheardCopy& copy) { return copy.holder.node == end.survivor; };
+  if (end.doubt != Doubt::kNone || end.cut_short || end.unheard.empty() || !end.survivor ||
+      std::ranges::any_of(end.unheard, is_survivor))
+    co_return silent;
+  const GroupState state = state_at_end(end.tail);
+  for (const auto& [id, volume] : state.volumes) {
+    if (may_have_a_splitter(volume) && volume.doubt == Doubt::kNone &&
+        state.time - volume.clean_at > kLongSilence)
+      silent.insert(id);
+  }
+  if (silent.empty()) co_return silent;
+  const HasRunSinceRequest request{whole_beside_silent_copy(state, end)};
+  try {
+    Task<bool> asking =
+        end.survivor == context.self
+            ? with_timeout(2s, "reading the clocks", context.clock.has_run_since(request.label))
+            : context.call(*end.survivor, request, 2s, Lane::kControl);
+    if (co_await std::move(asking)) co_return silent;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then they are in doubt.
+  }
+  co_return std::set<VolumeId>();
+}
+
 // Only the splitter's word, or an operator's, ends it. A host that was given up stays so until it attaches.
-void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered) {
+void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered,
+                const std::set<VolumeId>& cleared) {
   const Timestamp whole_until = whole_beside_silent_copy(state, end);
   for (auto& [id, volume] : state.volumes) {
     const auto announced = placement.announced.find(id);
     const bool attached_since =
         announced != placement.announced.end() && announced->second.attachments > state.attachments;
-    if (!may_have_a_splitter(volume) && !attached_since) continue;
+    if ((!may_have_a_splitter(volume) || cleared.contains(id)) && !attached_since) continue;
     if (end.doubt == Doubt::kNone) {
       await_copies(volume, whole_until);
       continue;
@@ -120,7 +153,7 @@ void doubt_labels(GroupState& state, const LogEnd& end, Timestamp recovered) {
 // Copies that are paused together confirm each other's labels, until their leader next reads the other nodes.
 // If it was lost first, a copy that still runs finds out instead. If none does, nobody can.
 Task<std::optional<Timestamp>> find_unconfirmed(LogContext& context, const LogEnd& end, size_t copies) {
-  if (copies * 2 > context.directory.nodes().all().size()) co_return std::nullopt;  // They are most nodes.
+  if (context.are_most_nodes(copies)) co_return std::nullopt;
   Timestamp written;
   for (const auto& [id, volume] : end.tail.committed.volumes) written = std::max(written, volume.written_at);
   for (const Record& record : end.tail.records) {
@@ -129,6 +162,7 @@ Task<std::optional<Timestamp>> find_unconfirmed(LogContext& context, const LogEn
   if (written == Timestamp{}) co_return std::nullopt;
   std::optional<Timestamp> since = end.tail.committed.time - context.clock.time_to_notice();
   const UnconfirmedSinceRequest request{std::max(written, *since)};
+  since = std::min(*since, end.tail.committed.borne_out_until.value_or(*since));
   try {
     if (end.survivor == context.self) {
       since = co_await with_timeout(2s, "reading the clocks", context.clock.unconfirmed_since(request.label));
@@ -148,7 +182,8 @@ struct Recorded {
 };
 
 Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optional<LostTail>& loss,
-                        const ClusterClock& clock, std::optional<Timestamp> unconfirmed) {
+                        const ClusterClock& clock, std::optional<Timestamp> unconfirmed,
+                        const std::set<VolumeId>& cleared) {
   const Placement& placement = log.placement.value;
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
@@ -160,9 +195,10 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   doubt_labels(state, end, time);
   if (unconfirmed) leave_unconfirmed(state, *unconfirmed, time);
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
-    cast_doubt(state, end, placement, time);
+    cast_doubt(state, end, placement, time, cleared);
     add_lost_volumes(state, end, placement);
   }
+  if (const auto standstill = clock.standstill_since(end_time)) doubt_standstill(state, *standstill);
   hold_for_old_stops(state, end.served_until);
 
   // A log that begins with a time follows a deleted group of its name, whose positions users still have.
@@ -331,10 +367,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (!heard.gaps.empty() && heard.as_of > end.tail.end().position) end.cut_short = end.from_disks = true;
   std::optional<Timestamp> unconfirmed;
   if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies.size());
+  const std::set<VolumeId> cleared = co_await clear_silent_volumes(context, end);
   times.note("seal");
 
   NewEpoch next;
-  const Record snapshot = opening_snapshot(end, log, change.loss, context.clock, unconfirmed);
+  const Record snapshot = opening_snapshot(end, log, change.loss, context.clock, unconfirmed, cleared);
   LogSpan open{.epoch = epoch_after(last_epoch(old.value)),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};

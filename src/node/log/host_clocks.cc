@@ -72,6 +72,13 @@ std::optional<LeadBounds> HostClocks::first_word(Duration own) {
   return median(own, [](const Host&, LeadBounds) { return true; });
 }
 
+size_t HostClocks::count_showing(Duration own, Duration lead) const {
+  return std::ranges::count_if(hosts_, [&](const auto& entry) {
+    const auto [least, most] = entry.second.bounds();
+    return abs(std::clamp(own, least, std::max(least, most)) - own - lead) < abs(lead) / 4;
+  });
+}
+
 std::optional<LeadBounds> HostClocks::median(Duration own,
                                              const std::function<bool(const Host&, LeadBounds)>& counts) {
   std::erase_if(hosts_, [](const auto& entry) { return now() - entry.second.heard > kSilentHost; });

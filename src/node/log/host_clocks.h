@@ -40,6 +40,9 @@ class HostClocks {
   // The same of all that have been heard lately, though only once.
   std::optional<LeadBounds> first_word(Duration own);
 
+  // How many of them show about this lead over `own`.
+  size_t count_showing(Duration own, Duration lead) const;
+
   // Whether a frame may have changed that since it was last asked for.
   bool has_news() const { return has_news_; }
 

@@ -23,8 +23,8 @@ class Search {
   Search(LogContext& context, GroupId group, GroupState shipped)
       : context_(context), group_(group), tail_{.end = std::move(shipped)} {}
 
-  Task<InheritedTail> run() {
-    co_await list_copies();
+  Task<InheritedTail> run(std::set<NodeName> holders) {
+    co_await list_copies(holders);
     co_await find_openings();
     for (size_t next = 0; next < copies_.size();) next = co_await extend_from(copies_[next]) ? 0 : next + 1;
     if (silence_) throw Error(*silence_);
@@ -38,7 +38,7 @@ class Search {
     std::optional<Record> opening;
   };
 
-  Task<> list_copies() {
+  Task<> list_copies(const std::set<NodeName>& holders) {
     const auto all = context_.directory.nodes().all() | std::views::keys;
     const std::vector<NodeName> nodes(all.begin(), all.end());
     co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
@@ -49,6 +49,8 @@ class Search {
         if (node != context_.self)
           streams = co_await context_.call(node, ListStreamsRequest{group_}, kPatience, Lane::kControl);
       } catch (const Error& error) {
+        if (holders.contains(node))
+          throw Error(ErrorCode::kUnavailable, "{} has records to adopt: {}", node, error.what());
         spdlog::warn("a log is adopted without any records that only {} has: {}", node, error.what());
       }
       for (const HeldStream& held : streams) {
@@ -145,9 +147,10 @@ std::vector<HeldStream> list_streams(const Journal& journal, GroupId group) {
   return streams;
 }
 
-Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, GroupState shipped) {
+Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, GroupState shipped,
+                                        std::set<NodeName> holders) {
   Search search(context, group, std::move(shipped));
-  co_return co_await search.run();
+  co_return co_await search.run(std::move(holders));
 }
 
 Task<GroupState> end_inherited_tail(LogContext& context, GroupId group, std::vector<LogSpan> spans,

@@ -6,6 +6,9 @@
 
 namespace varve {
 
+// In etcd, once an adoption has placed every log that it will.
+constexpr const char* kLogsAdoptedKey = "logs-adopted";
+
 struct HeldStream {
   Epoch epoch;
   StreamExtent extent;
@@ -25,8 +28,10 @@ struct InheritedTail {
   GroupState end;
 };
 
-// It goes by the nodes that answer. Throws kUnavailable if one that may have more stops answering.
-Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, GroupState shipped);
+// It goes by the nodes that answer. Throws kUnavailable if one of the known `holders` does not, or if one
+// that may have more stops answering.
+Task<InheritedTail> find_inherited_tail(LogContext& context, GroupId group, GroupState shipped,
+                                        std::set<NodeName> holders);
 
 // Where the first epoch of such a log begins: after what can still be read of its spans, and in a gap, since
 // nothing shows that they are all there was.

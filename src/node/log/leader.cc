@@ -5,6 +5,7 @@
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
+#include "node/log/standstill.h"
 #include "node/log/unheard_copies.h"
 #include "stored/format/clock_readings.h"
 
@@ -189,12 +190,18 @@ Timestamp Leader::read_clock() {
   invariant(replicator_ != nullptr, "an epoch is open");
   const Timestamp clock = context_.clock.time();
   const bool has_reading = context_.clock.has_news_for(head_);
-  if (!has_reading && context_.clock.unconfirmed_after(head_) == head_.unconfirmed_after) return clock;
+  const bool is_borne_out = head_.borne_out_until && !context_.clock.overdue_since();
+  const std::optional<Timestamp> standstill = context_.clock.standstill_since(head_.time);
+  if (!has_reading && context_.clock.unconfirmed_after(head_) == head_.unconfirmed_after && !is_borne_out &&
+      !standstill)
+    return clock;
   GroupState state = head_;
+  const bool casts_doubt = standstill && doubt_standstill(state, *standstill);
+  if (is_borne_out) state.borne_out_until.reset();
   if (has_reading) add_reading(state, context_.clock.read_for(state, next_time(clock)));
   state.unconfirmed_after = context_.clock.unconfirmed_after(state);
   const bool is_verdict = unplaced_times(state) != unplaced_times(head_);
-  const bool is_news = is_verdict || (head_.unconfirmed_after && !state.unconfirmed_after);
+  const bool is_news = is_verdict || casts_doubt || (head_.unconfirmed_after && !state.unconfirmed_after);
   sequence(is_news ? make_news(std::move(state)) : make_record(RecordKind::kSnapshot, encode(state)), clock);
   if (is_verdict) last_verdict_ = head_.position;
   return clock;
@@ -202,6 +209,14 @@ Timestamp Leader::read_clock() {
 
 Position Leader::append(Record record, bool is_in_step) {
   const Timestamp time = is_in_step ? head_.time : read_clock();
+  // Only writes need it, so idle logs add nothing to the overload that may be its cause.
+  const bool writes = !is_in_step && (record.changes_content() || record.kind == RecordKind::kStep);
+  if (const auto overdue = writes && !head_.borne_out_until ? context_.clock.overdue_since() : std::nullopt;
+      overdue && !context_.are_most_nodes(placement().open.holders.size())) {
+    GroupState state = head_;
+    state.borne_out_until = overdue;
+    sequence(make_record(RecordKind::kSnapshot, encode(state)), time);
+  }
   sequence(std::move(record), time);
   if (since_snapshot_ > kSnapshotEveryBytes) {
     since_snapshot_ = 0;

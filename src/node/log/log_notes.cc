@@ -20,7 +20,8 @@ std::vector<Outage> warnings_since(const std::vector<Outage>& released, const st
                                    Timestamp until) {
   std::vector<Outage> news;
   for (const Outage& stretch : committed) {
-    if (std::ranges::count(released, stretch) > 0 || stretch.from >= until) continue;
+    const auto known = std::ranges::lower_bound(released, stretch.from, {}, &Outage::from);
+    if ((known != released.end() && *known == stretch) || stretch.from >= until) continue;
     if (news.size() < kMostNotedWarnings) news.push_back(stretch);
     news.back().to = stretch.to.value_or(until + 1ns);
   }

@@ -69,8 +69,9 @@ class RunningLogService : public LogService {
     return place(std::move(group), std::move(shipped), std::move(placement), std::move(also));
   }
 
-  Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
-    const InheritedTail tail = co_await find_inherited_tail(context_, group.id, shipped);
+  Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, std::set<NodeName> holders,
+                     KvTransaction also) override {
+    const InheritedTail tail = co_await find_inherited_tail(context_, group.id, shipped, std::move(holders));
     Placement placement{.closed = tail.spans, .attachments = tail.end.attachments, .era = era};
     if (!tail.spans.empty()) placement.open.first = tail.end.position + 1;
     if (tail.spans.empty() && !shipped.volumes.empty()) shipped.lose_history(shipped.time);
@@ -187,6 +188,9 @@ class RunningLogService : public LogService {
                                            [this](const Identity&, UnconfirmedSinceRequest request) {
                                              return context_.clock.unconfirmed_since(request.label);
                                            });
+    server.handle<HasRunSinceRequest>({Role::kNode}, [this](const Identity&, HasRunSinceRequest request) {
+      return context_.clock.has_run_since(request.label);
+    });
     server.handle<EchoRequest>(
         {Role::kNode}, [](Identity, EchoRequest request) -> Task<Bytes> { co_return request.content; });
     server.handle<EndLogRequest>({Role::kNode}, [this](const Identity&, EndLogRequest request) {
@@ -242,8 +246,10 @@ class RunningLogService : public LogService {
   // It walks all groups, so it is done at most so often, however many ask.
   const Totals& totals() {
     if (now() < totals_.good_until) return totals_;
+    std::set<GroupId> held = context_.copies.groups();
+    for (const GroupId stray : strays_) held.erase(stray);
     totals_ = {.good_until = now() + kTotalsLast,
-               .streams_held = static_cast<uint32_t>(context_.copies.groups().size()),
+               .streams_held = static_cast<uint32_t>(held.size()),
                .write_rate = context_.copies.write_rate()};
     for (const auto& leader : supervisor_.leaders()) totals_.led_rate += leader->write_rate();
     return totals_;
@@ -315,7 +321,11 @@ class RunningLogService : public LogService {
   Task<bool> was_deleted(Identity caller, WasGroupDeletedRequest request) {
     const Placement placement = (co_await load<Placement>(context_.kv, placement_key(request.group))).value;
     const auto last = placement.last_hosts.find(request.volume);
-    co_return placement.deleted && (last == placement.last_hosts.end() || last->second == caller.name);
+    if (placement.deleted && last != placement.last_hosts.end() && last->second != caller.name) {
+      throw Error(ErrorCode::kUsage, "its group was deleted after the volume had been moved to {}",
+                  last->second);
+    }
+    co_return placement.deleted;
   }
 
   Task<NodeNeed> need_of(Identity /*caller*/, NodeNeedRequest request) {
@@ -387,10 +397,17 @@ class RunningLogService : public LogService {
     co_await parallel_for(groups.size(), 4, [&](size_t index) -> Task<> {
       const auto placement = co_await load<Placement>(context_.kv, placement_key(groups[index]));
       const auto released = co_await load<GroupState>(context_.kv, released_key(groups[index]));
-      if (!placement.exists()) co_return;
+      if (!placement.exists()) co_return co_await note_if_stray(groups[index]);
       context_.copies.tidy(groups[index], placement.value, released.value, context_.self);
       co_await drop_failed_tries(groups[index], placement);
     });
+  }
+
+  // No command can read a log that an adoption has left behind, so it does not keep the node from being
+  // drained. It may be another bucket's, so its records stay.
+  Task<> note_if_stray(GroupId group) {
+    if (co_await context_.kv.get(kLogsAdoptedKey) && !co_await context_.kv.get(placement_key(group)))
+      strays_.insert(group);
   }
 
   // Each try at an epoch leaves a snapshot, and its swap may be on its way. So they are called off in etcd
@@ -404,6 +421,7 @@ class RunningLogService : public LogService {
   }
 
   Totals totals_;
+  std::set<GroupId> strays_;
   LogContext context_;
   OutlierCheck outlier_check_{context_, [this] { return health().load(); }};
   Supervisor supervisor_{context_, outlier_check_};

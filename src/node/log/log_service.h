@@ -39,7 +39,9 @@ class LogService : public LedLogs {
   virtual Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
 
   // The same, but the log first gets what this cluster's journals still have after `shipped`, and then a gap.
-  virtual Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
+  // Throws kUnavailable, and changes nothing, if one of the known `holders` of its records does not answer.
+  virtual Task<> adopt_group(GroupInfo group, GroupState shipped, uint32_t era, std::set<NodeName> holders,
+                             KvTransaction also) = 0;
 
   // Unlists the group and drops its log, in one transaction with `also`.
   // `removal` has what else etcd must show at that instant.

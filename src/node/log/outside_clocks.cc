@@ -18,6 +18,9 @@ constexpr Duration kLookOutsideEvery = 2s;
 constexpr Duration kLongestUsefulDate = 500ms;
 constexpr Duration kDateLasts = 1min;
 
+// A host that shares the nodes' time server may step this much later than they do.
+constexpr Duration kHostsFollowWithin = 10s;
+
 // From this lead on, one date from the store is enough for the judge.
 constexpr Duration kPlainLead = kStoreResolution + 1s;
 
@@ -107,10 +110,18 @@ bool ClusterClock::was_sought(Duration lead) const {
 
 // A search speaks for all times before its end, so a host whose clock keeps stepping holds none for long.
 std::optional<Timestamp> ClusterClock::unjudged_after(const GroupState& log) {
+  // If its own clock has stepped since the last round, the next one may show that most have.
+  if (const auto own = odd_copies_.find(self_); own != odd_copies_.end()) {
+    const Duration step = offset_of(runtime().wall_time(), now()) - own->second;
+    if (abs(step) > kTimeTolerance) return confirmed_ + std::min<Duration>(step, 0s);
+  }
   if (has_news_for(log)) {
     const std::vector<Outage> refused = unplaced_times(log);
+    const auto& readings = log.clock_readings;
+    const bool is_step = !readings.empty() && readings.back().life == reading_.life &&
+                         readings.back().stepped != reading_.stepped;
     for (const Outage& stretch : unplaced_with_news(log)) {
-      if (!stretch.to && std::ranges::count(refused, stretch) == 0) return stretch.from;
+      if ((is_step || !stretch.to) && std::ranges::count(refused, stretch) == 0) return stretch.from;
     }
   }
   if (log.unconfirmed_after && objection_ == 0s) return log.unconfirmed_after;
@@ -124,7 +135,8 @@ std::optional<Timestamp> ClusterClock::unjudged_after(const GroupState& log) {
 }
 
 // If the hosts prove a lead and the store shows the same, they dispute the nodes' time, until one of them
-// rules that lead out.
+// rules that lead out. Several hosts that agree do so alone: they have one time server, and the nodes and the
+// store may have another.
 Task<> ClusterClock::follow_outside() {
   while (true) {
     // Readers wait for this, also where rounds are rare or no other node answers.
@@ -132,9 +144,16 @@ Task<> ClusterClock::follow_outside() {
     const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
     if (!hosts) continue;
     Duration lead = proven_lead(*hosts);
+    is_shared_ = abs(lead) > kHostResolution &&
+                 ((is_shared_ && lead == outside_rival_) || hosts_.count_showing(offset_, lead) > 1);
     if (lead == 0s) {
       rival_after_ = time() - kSlowestOutsideNews;
       if (search_ && outside_rival_ != 0s) search_->lead = {};
+    } else if (is_shared_) {
+      if (lead == outside_rival_) continue;
+      reading_.outside.hosts = hosts->least;
+      search_ = Search{lead, now(), now()};
+      note_verdict(lead);
     } else {
       const bool is_new = !was_sought(lead);
       const Duration pause = is_new ? kBetweenOutsideNews : outside_rival_ != 0s ? kDateLasts : kSearchLasts;
@@ -164,7 +183,8 @@ Task<> ClusterClock::follow_outside() {
     }
     if (std::exchange(outside_rival_, lead) == lead) continue;
     rival_version_ = ++reading_.version;
-    spdlog::warn("the store's and the hosts' clocks lead the cluster's time by {} s", to_seconds(lead));
+    spdlog::warn("{} clocks lead the cluster's time by {} s",
+                 is_shared_ ? "several hosts'" : "the store's and the hosts'", to_seconds(lead));
     compared_.notify();
   }
 }
@@ -179,7 +199,10 @@ OutsideLeads ClusterClock::read_outside() {
 }
 
 void ClusterClock::note_outside() {
-  const OutsideLeads read = read_outside();
+  OutsideLeads read = read_outside();
+  // After a step back, the hosts' vote alone would clear the times that are shown twice.
+  if (!read.store && reading_.time != Timestamp{} && now() - event_at_ < kHostsFollowWithin)
+    read.hosts.reset();
   const bool may_change = now() - outside_noted_at_ >= kBetweenOutsideNews;
   const auto note = [&](std::optional<Duration>& noted, std::optional<Duration> lead, Duration resolution) {
     if (!lead || (noted && (!may_change || abs(*lead - *noted) < resolution * 3 / 4))) return;
@@ -204,6 +227,13 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
   ClockReading reading = reading_;
   reading.time = time;
   reading.clock = this->time();
+  // After a step back, `reading_` has the times that the clocks may show twice, from its `clock` to its
+  // `time`. They began to before this node noticed, and a lost leader may not have noticed at all.
+  if (!log.clock_readings.empty() && reading_.time != Timestamp{} && reading_.clock < log.time) {
+    const ClockReading& last = log.clock_readings.back();
+    if (last.life == reading.life ? reading.stepped < last.stepped : time < reading_.time + time_to_notice())
+      reading.clock = std::min(reading.clock, reading_.clock);
+  }
   if (outside_rival_ < 0s) reading.least = std::min(reading.least, outside_rival_);
   if (outside_rival_ > 0s) reading.most = std::max(reading.most, outside_rival_);
   if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {

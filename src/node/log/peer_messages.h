@@ -72,6 +72,13 @@ struct UnconfirmedSinceRequest {
   Timestamp label;
 };
 
+// The same for ClusterClock::has_run_since().
+struct HasRunSinceRequest {
+  static constexpr std::string_view kMethod = "clock.has_run_since";
+  using Reply = bool;
+  Timestamp label;
+};
+
 // Whether the node still takes appends in this epoch.
 struct IsOpenRequest {
   static constexpr std::string_view kMethod = "copy.is_open";

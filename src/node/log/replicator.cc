@@ -16,6 +16,10 @@ constexpr double kSluggishShare = 0.5;
 // When no records follow, this is how soon a copy hears that it may forget its tail.
 constexpr Duration kIdleNotice = 250ms;
 
+uint64_t unreserved_size(const Record& record) {
+  return record.footprint() <= Copies::kLargeRecord ? record.footprint() : 0;
+}
+
 }  // namespace
 
 Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
@@ -41,6 +45,7 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
 
 Replicator::~Replicator() {
   context_.copies.follow(stream_, {});
+  for (const Record& record : uncommitted_.all()) context_.unreserved_bytes -= unreserved_size(record);
   for (Copy& copy : copies_) {
     if (copy.channel && context_.peers.is_silent(copy.node)) copy.channel->distrust_path();
   }
@@ -87,6 +92,7 @@ void Replicator::hear_clock(Copy& copy, Position received, Timestamp wall_time) 
 
 void Replicator::append(Record record) {
   if (uncommitted_.empty()) progressed_ = now();
+  context_.unreserved_bytes += unreserved_size(record);
   uncommitted_bytes_ += uncommitted_.push_back(std::move(record)).footprint();
   sending_.request();
 }
@@ -190,6 +196,7 @@ void Replicator::advance() {
   if (agreed == committed_ || !is_confirmed_(agreed)) return;
   for (; committed_ < agreed; ++committed_) {
     uncommitted_bytes_ -= uncommitted_.front().footprint();
+    context_.unreserved_bytes -= unreserved_size(uncommitted_.front());
     committing_.push_back(uncommitted_.take_front());
   }
   progressed_ = now();

@@ -6,12 +6,16 @@ namespace {
 // It would take this many groups at once to fill a journal with smaller writes.
 constexpr uint64_t kManyGroups = 4096;
 
+// A journal takes the records of its own leaders, and of as many as two others that wait for a third copy.
+constexpr uint64_t kUnreservedPart = 4;
+
 static_assert(Copies::kLargeRecord >= Replicator::kWindow);
 
 }  // namespace
 
 bool RoomKeeper::take(uint64_t bytes) {
-  if (bytes <= std::max(Copies::kLargeRecord, context_.journal.capacity() / kManyGroups)) return true;
+  if (bytes <= std::max(Copies::kLargeRecord, context_.journal.capacity() / kManyGroups))
+    return context_.unreserved_bytes <= context_.journal.capacity() / kUnreservedPart;
   if (bytes <= offered_) {
     offered_ = 0;
     return true;

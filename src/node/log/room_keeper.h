@@ -1,7 +1,8 @@
 // Gets room for a large write in the journals of all of a log's copies, before it is sequenced.
 //
 // A record that only some copies have taken can neither be committed nor taken back. Several such could fill
-// the journals that each other needs, for good.
+// the journals that each other needs, for good. Smaller writes get none, so a node's logs may together have
+// only a part of its journal in such records.
 #pragma once
 
 #include "node/log/leader.h"

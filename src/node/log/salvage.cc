@@ -83,14 +83,19 @@ class Salvage {
     }
   }
 
-  // Returns once the copy has nothing more to give.
-  Task<> run() {
-    const SealRequest seal{{leader_.group().id, copy_.epoch}};
-    const SealReply answer = co_await context_.ask(copy_.holder.node, seal, kSealTimeout, Lane::kControl);
-    held_ = answer.extent.value_or(StreamExtent{});
-    held_.first = std::max(held_.first, copy_.shared() + 1);
+  // Whether the copy has writes that would make a moment inside the gap.
+  Task<bool> is_needed() {
+    co_await add_giver(copy_);
+    for (const UnheardCopy& other : std::vector(leader_.placement().unheard)) {
+      if (other.epoch == copy_.epoch && other.holder.node != copy_.holder.node)
+        co_await deliver(add_giver(other), Promise<>());
+    }
     co_await find_owed();
-    if (owed_.empty()) co_return;
+    co_return !owed_.empty();
+  }
+
+  // After is_needed(). Returns once the copy has nothing more to give.
+  Task<> run() {
     co_await open_bases();
     co_await end_sessions();
     const auto present = co_await Moment::open(source_, {.position = leader_.committed().position});
@@ -114,17 +119,49 @@ class Salvage {
     bool ends_whole = false;  // After the copy's last record.
   };
 
+  // A silent copy of the epoch that has answered.
+  struct Giver {
+    UnheardCopy copy;
+    StreamExtent held;
+  };
+
+  Task<> add_giver(UnheardCopy copy) {
+    const SealRequest seal{{leader_.group().id, copy.epoch}};
+    const SealReply answer = co_await context_.ask(copy.holder.node, seal, kSealTimeout, Lane::kControl);
+    givers_.push_back({std::move(copy), answer.extent.value_or(StreamExtent{})});
+  }
+
+  // The records after `given` and up to `last`. What one giver lacks comes from the later ones, as far as it
+  // continues the same log.
+  Task<> read_joined(size_t giver, LogMark& given, Position last, const std::function<Task<>(Record)>& take) {
+    if (giver == givers_.size() || given.position >= last) co_return;
+    const UnheardCopy& copy = givers_[giver].copy;
+    const StreamExtent& held = givers_[giver].held;
+    const auto follow = [&](Record record) -> Task<> {
+      if (record.position > last) co_return;
+      co_await read_joined(giver + 1, given, record.position - 1, take);
+      if (giver > 0 && (record.position != given.position + 1 || !record.may_follow(given))) co_return;
+      given = record.mark();
+      co_await take(std::move(record));
+    };
+    const StreamExtent range{std::max(held.first, given.position + 1), std::min(held.last, last)};
+    co_await read_copy(context_, leader_.group().id, copy, range, follow, [&](Position, bool is_hole) {
+      if (!is_hole && giver == 0)
+        throw Error(ErrorCode::kUnavailable, "{} cannot read its journal", copy.holder.node);
+      return std::vector<Record>();
+    });
+    co_await read_joined(giver + 1, given, last, take);
+  }
+
   Task<> read_branch(std::function<Task<>(Record, bool is_whole)> take) {
     Branch branch(copy_.parting);
-    const auto follow = [&](Record record) -> Task<> {
+    const std::function follow = [&](Record record) -> Task<> {
       if (!branch.take(record) || !parts_.contains(record.volume)) co_return;
       const bool leaves_it_whole = branch.has_whole(record.volume);
       co_await take(std::move(record), leaves_it_whole);
     };
-    co_await read_copy(context_, leader_.group().id, copy_, held_, follow, [&](Position, bool is_hole) {
-      if (!is_hole) throw Error(ErrorCode::kUnavailable, "{} cannot read its journal", copy_.holder.node);
-      return std::vector<Record>();
-    });
+    LogMark given{copy_.shared()};
+    co_await read_joined(0, given, Position{UINT64_MAX}, follow);
     for (auto& [id, part] : parts_) part.ends_whole = branch.has_whole(id);
   }
 
@@ -258,7 +295,7 @@ class Salvage {
   ClusterClient cluster_;
   Archive archive_;
   Source source_;
-  StreamExtent held_;
+  std::vector<Giver> givers_;  // The first is `copy_`.
   std::map<VolumeId, Part> parts_;
   std::map<VolumeId, Position> owed_;  // The copy's last record that leaves the volume whole.
   std::unique_ptr<Moment> at_gap_;
@@ -279,11 +316,14 @@ Task<> salvage_into_gap(LogContext& context, Leader& leader) {
   const Bucket bucket = *context.bucket;
   const std::vector<UnheardCopy> copies = leader.placement().unheard;
   for (const UnheardCopy& copy : copies | std::views::reverse) {
-    if (!has_abandoned_gap(leader.head(), context.clock.time())) co_return;
+    if (!has_open_gap(leader.head())) co_return;
     if (!copy.is_heard && may_lack_writes(leader.head())) continue;  // The other volumes get theirs first.
     try {
       Salvage salvage(context, leader, bucket, copy);
-      co_await salvage.run();
+      if (co_await salvage.is_needed()) {
+        if (!has_abandoned_gap(leader.head(), context.clock.time())) continue;
+        co_await salvage.run();
+      }
       co_await strike_off(leader, copy, true);
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;  // That one is usual: the node is still away.

@@ -95,8 +95,16 @@ class Hearing {
     return {};
   }
 
+  // A record speaks only for those that it follows from. A leader that has gone back has records of its own,
+  // which were never committed, among those of the true log's tail.
+  void note_commits(const Record& record) {
+    if (!record.may_follow(std::exchange(surveyed_, record.mark()))) chain_began_ = record.position;
+    for (auto& [id, missing] : missing_)
+      missing.is_committed |= chain_began_ <= missing.first && missing.first <= last_committed_before(record);
+  }
+
   Task<> survey(Record record) {
-    committed_ = std::max(committed_, last_committed_before(record));
+    note_commits(record);
     const auto found = leader_.head().volumes.find(record.volume);
     if (found == leader_.head().volumes.end()) co_return;
     const VolumeState& volume = found->second;
@@ -114,7 +122,7 @@ class Hearing {
     bool is_awaited = false;
     for (const auto& [id, volume] : leader_.head().volumes) {
       if (volume.doubt == Doubt::kNone || !missing_.contains(id)) continue;
-      if (missing_.at(id).first <= committed_) return false;
+      if (missing_.at(id).is_committed) return false;
       is_awaited = true;
     }
     return is_awaited;
@@ -139,7 +147,7 @@ class Hearing {
     // A host that was given up long ago may have come back only for these writes.
     const Timestamp since =
         std::max(volume.doubted_since, std::min(missing.time, state.time) - kLongestUnchecked);
-    if (missing.first <= committed_ && volume.phase == VolumePhase::kProtected)
+    if (missing.is_committed && volume.phase == VolumePhase::kProtected)
       insert_stretch(state.gaps, {since, state.time + 1ns});
     volume.rechecked_since = volume.rechecked_since.value_or(volume.doubted_since);  // No vouch proves these.
   }
@@ -225,6 +233,7 @@ class Hearing {
     Position first;
     Timestamp time;  // Of that one.
     Session session;
+    bool is_committed = false;  // That one, as far as the copy's later records show.
     bool has_begun = false;
     std::vector<Record> attachments;
     std::vector<Record> step;
@@ -236,7 +245,8 @@ class Hearing {
   UnheardCopy copy_;
   StreamId stream_;
   StreamExtent held_;
-  Position committed_;  // As far as its own records show.
+  LogMark surveyed_;
+  Position chain_began_;
   std::map<VolumeId, Missing> missing_;
   std::set<VolumeId> unclear_;
   std::set<VolumeId> comparable_;

@@ -30,8 +30,6 @@ Task<> Claim::take() {
   if (stored) {
     sequence_ = stored->sequence;
     note_ = decode<MirrorNote>(stored->content);
-    if ((co_await read_mirror_note(from_)).value_or(MirrorNote{}).id == note_.id)
-      refuse("--from-store and --to name the same bucket");
     co_await require_no_cluster();
   } else if (co_await to_.store.get(label_key(0), Urgency::kMetadata) ||
              !(co_await to_.store.list("")).empty()) {
@@ -41,8 +39,11 @@ Task<> Claim::take() {
   } else {
     note_.id = self_;
   }
-  if ((co_await read_owners()).empty())
-    throw Error(ErrorCode::kFailed, "the first bucket holds no Varve history, so there is nothing to mirror");
+  try {
+    co_await check_first_bucket();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kFenced || note_.owners.empty()) throw;
+  }
   if (note_.keeper != 0 && note_.keeper != self_) {
     spdlog::info("asking whether another mirror is keeping the target");
     if (co_await is_owner_alive(to_.store, self_, 0)) refuse(kKeptByAnother);
@@ -55,7 +56,16 @@ Task<> Claim::take() {
   note_ = std::move(ours);
   if (answering_.size() == 0)
     answering_.spawn(repeat("looking for a roll call", 2s, [this] { return answer_roll_call(); }));
-  co_await copy_labels();
+  if (has_checked_first_bucket_) co_await copy_labels();
+}
+
+Task<> Claim::check_first_bucket() {
+  if (has_checked_first_bucket_) co_return;
+  if (sequence_ > 0 && (co_await read_mirror_note(from_)).value_or(MirrorNote{}).id == note_.id)
+    refuse("--from-store and --to name the same bucket");
+  if ((co_await read_owners()).empty())
+    throw Error(ErrorCode::kFailed, "the first bucket holds no Varve history, so there is nothing to mirror");
+  has_checked_first_bucket_ = true;
 }
 
 // Those of the note, and any more that the first bucket has.
@@ -73,6 +83,7 @@ Task<std::map<uint32_t, uint64_t>> Claim::read_owners() {
 
 // The note comes first, so any label beyond it is an adopter's.
 Task<> Claim::copy_labels() {
+  co_await check_first_bucket();
   const auto owners = co_await read_owners();
   co_await confirm();
   if (owners != note_.owners) co_await change([&](MirrorNote& note) { note.owners = owners; });

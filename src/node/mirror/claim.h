@@ -11,8 +11,11 @@ class Claim {
  public:
   Claim(Bucket from, Bucket to) : from_(from), to_(to) {}
 
-  // Takes an empty bucket, or a mirror of the same cluster that nobody is keeping, and copies the labels.
+  // Takes an empty bucket, or a mirror of the same cluster that nobody is keeping. A mirror's locks need
+  // renewing most when the first bucket fails, so that stops only a new one.
   Task<> take();
+
+  // Call it before anything is copied. It throws if the first bucket is not the one that is mirrored.
   Task<> copy_labels();
 
   // Call it before a catalogue is published, and before anything is deleted.
@@ -27,6 +30,7 @@ class Claim {
 
  private:
   Task<std::map<uint32_t, uint64_t>> read_owners();
+  Task<> check_first_bucket();
   Task<> require_no_cluster();
   Task<> require_no_successor();
   Task<> answer_roll_call();
@@ -37,6 +41,7 @@ class Claim {
   uint64_t self_ = runtime().random() | 1;
   uint64_t sequence_ = 0;
   MirrorNote note_;
+  bool has_checked_first_bucket_ = false;
   Semaphore saving_{1};
   Bytes answered_;
   Scope answering_;

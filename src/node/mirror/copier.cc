@@ -3,6 +3,7 @@
 #include "base/util/defer.h"
 #include "clients/s3/answers.h"
 #include "node/collect/hollow.h"
+#include "node/collect/kept_note.h"
 #include "node/collect/mark.h"
 #include "node/collect/taint.h"
 #include "node/collect/trace.h"
@@ -64,12 +65,34 @@ Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only
       damage = error;
       continue;
     }
-    if (version > 0) co_await route.to.store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
+    if (version > 0) {
+      const bool is_kept = co_await has_kept_note(route.from.store, pack);
+      co_await (is_kept ? write_kept_note : write_hollow_note)(route.to.store, pack);
+    }
     co_await route.to.store.put(pack_key(pack, version), {*object}, Urgency::kData);
     route.copied_bytes += object->size();
     co_return version;
   }
   throw damage.value_or(PackError(pack, "it is missing from the store"));
+}
+
+Task<std::optional<uint32_t>> copy_earlier_versions(Route& route, PackId pack, uint32_t below) {
+  std::optional<uint32_t> lowest;
+  for (uint32_t version = below; version-- > 0;) {
+    try {
+      const std::string key = pack_key(pack, version);
+      const auto object = co_await of_pack(pack, route.to.store.get(key, Urgency::kData));
+      if (!object) throw PackError(pack, "that version is absent");
+      co_await verify_pack(route.to.key, pack, *object);
+      continue;
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is copied.
+    }
+    try {
+      lowest = co_await copy_pack(route, pack, version);
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): the other bucket lacks it too.
+    }
+  }
+  co_return lowest;
 }
 
 Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after, std::set<PackId> doubted) {
@@ -210,7 +233,13 @@ Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
     }
     if (version != 0) newly_partial_.insert(pack);
   }
+  if (version > 0U && co_await has_kept_note(route_.from.store, pack)) {
+    // It was rebuilt without some text, and a fuller version may have come back since it was copied.
+    if (const auto earlier = co_await copy_earlier_versions(route_, pack, *version); earlier == 0U)
+      version = 0;
+  }
   if (version != 0) partial_.insert(pack);
+  if (version) packs_[pack] = *version;
   co_return version;
 }
 

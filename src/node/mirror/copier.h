@@ -33,6 +33,9 @@ std::optional<StoredPack> parse_stored_pack(std::string_view key);
 // one.
 Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only = {});
 
+// Copies each version before `below` of which the target has no sound one. Returns the lowest of those.
+Task<std::optional<uint32_t>> copy_earlier_versions(Route& route, PackId pack, uint32_t below);
+
 // Reads every retained piece, of those written after `after`, that may lean on `doubted`. Throws kDamaged
 // unless each is exact.
 Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after, std::set<PackId> doubted);
@@ -53,6 +56,10 @@ class Copier : ReadingStore {
 
   // The packs that those timelines name, and their bases.
   Task<> copy_packs();
+
+  // What the target has of each object that was asked for, and of the packs alone.
+  const std::map<PackId, std::optional<uint32_t>>& versions() const { return versions_; }
+  const std::map<PackId, uint32_t>& packs() const { return packs_; }
 
   // A pack is absent or hollowed either rightly, or by a loss, or for a later catalogue. Only reading tells.
   const std::set<PackId>& partial() const { return partial_; }
@@ -78,6 +85,7 @@ class Copier : ReadingStore {
   Semaphore marking_{1};
   std::map<PackId, std::optional<uint32_t>> versions_;  // In the target.
   std::map<ObjectId, Bytes> on_trial_;                  // Read in place of the target's damaged ones.
+  std::map<PackId, uint32_t> packs_;
   std::set<PackId> partial_;
   std::set<PackId> newly_partial_;
 };

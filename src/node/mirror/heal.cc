@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/catalogue/mirror_note.h"
+#include "node/collect/kept_note.h"
 #include "node/collect/mark.h"
 #include "node/collect/store_check.h"
 #include "node/mirror/copier.h"
@@ -105,6 +106,7 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
   Route route{other, damaged};
   doing = "comparing the buckets' catalogues";
   const std::vector<Damage> behind = co_await put_back_later_history(route, group);
+  bool has_filled_rebuilt = false;
   for (std::set<std::string> tried;;) {
     CheckReport report = co_await check_store(damaged, group, read_data, memory, doing);
     doing = "copying from the other bucket";
@@ -120,6 +122,14 @@ Task<Healed> heal_from(Bucket other, Bucket damaged, std::string group, bool rea
       }
     }
     for (const std::string& name : groups) co_await unless_damaged(put_back_timeline(route, name));
+    // A sound pack is blamed for text that the rebuilt version of its base lacks.
+    if (packs.size() > 0 && !std::exchange(has_filled_rebuilt, true)) {
+      co_await for_each_object(co_await list_kept_notes(damaged.store), kPacksAtOnce,
+                               [&](PackId pack) -> Task<> {
+                                 if (co_await copy_earlier_versions(route, pack, kMaxPackVersion))
+                                   tried.insert(pack_key(pack));
+                               });
+    }
     std::map<PackId, uint32_t> hollowed;
     co_await for_each_object(packs, kPacksAtOnce, [&](PackId pack) {
       return unless_damaged(put_back_pack(route, pack, hollowed));

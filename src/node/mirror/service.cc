@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/mirror/scrub.h"
 #include "node/mirror/sweep.h"
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/kept_catalogues.h"
@@ -100,6 +101,7 @@ Service::Service(Bucket from, Bucket to, Options options)
 Task<> Service::take() {
   if (is_taken_) co_return;
   co_await claim_.take();
+  co_await locks_.is_due();
   if (options_.delete_after > 0s && options_.delete_after != claim_.note().delete_after)
     co_await claim_.change([&](MirrorNote& note) { note.delete_after = options_.delete_after; });
   for (const std::string& name : co_await find_group_names(route_.to))
@@ -108,7 +110,8 @@ Task<> Service::take() {
 }
 
 Task<> Service::find_groups() {
-  co_await (is_taken_ ? claim_.copy_labels() : take());
+  co_await take();
+  co_await claim_.copy_labels();
   for (const std::string& name : co_await find_group_names(route_.from))
     groups_.try_emplace(name, route_.from, name);
 }
@@ -121,14 +124,22 @@ Task<> Service::for_each_group(std::function<Task<>(const std::string&, Group&)>
 }
 
 Task<> Service::catch_up() {
-  co_await find_groups();
-  co_await for_each_group(std::bind_front(&Service::step, this));
-  if (is_audit_due()) co_await noting(audit_trouble_, "the audit", audit());
+  const auto follow_all = [this]() -> Task<> {
+    co_await find_groups();
+    co_await for_each_group(std::bind_front(&Service::step, this));
+    co_await noting(audit_trouble_, "the audit", audit_if_due());
+  };
+  co_await finally(follow_all(), noting(lock_trouble_, "renewing locks", renew_locks_if_due()));
 }
 
 Task<> Service::run() {
   Scope steps;
   Scope auditing;
+  Scope locking;
+  locking.spawn([this]() -> Task<> {
+    for (;; co_await sleep_for(locks_.pause_between_looks()))
+      co_await noting(lock_trouble_, "renewing locks", renew_locks_if_due());
+  });
   for (;; co_await sleep_for(options_.every)) {
     co_await noting(trouble_, "the mirror", find_groups());
     if (trouble_ && trouble_->code() == ErrorCode::kFenced) throw Error(*trouble_);
@@ -136,9 +147,9 @@ Task<> Service::run() {
     for (auto& [name, group] : groups_) {
       if (group.turn.in_use() == 0 && group.rests_until <= now()) steps.spawn(step(name, group));
     }
-    if (auditing.size() > 0 || !is_audit_due()) continue;
+    if (auditing.size() > 0) continue;
     auditing.spawn([this]() -> Task<> {
-      co_await noting(audit_trouble_, "the audit", audit());
+      co_await noting(audit_trouble_, "the audit", audit_if_due());
       if (audit_trouble_) co_await sleep_for(std::min(kAuditRetry, audit_period(claim_.note())));
     });
   }
@@ -157,6 +168,7 @@ Task<> Service::noting(std::optional<Error>& trouble, std::string what, Task<> w
 
 Status Service::status() const {
   Status status{{}, trouble_ ? trouble_ : audit_trouble_, route_.copied_bytes, deleted_objects_};
+  if (!status.trouble) status.trouble = lock_trouble_;
   for (const auto& [name, group] : groups_) {
     if (group.has_history() || group.trouble || !group.current_as_of)
       status.groups[name] = static_cast<const GroupStatus&>(group);
@@ -276,9 +288,8 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
                                                                       : claim_.copy_labels());
   if (replaces_history) {
     co_await drop_kept_catalogues(route_.to, Timestamp::max(), held.group);
-  } else if (!held.deleted && (next.timeline.all_since != held.timeline.all_since ||
-                               next.timeline.points != held.timeline.points)) {
-    co_await keep_catalogue(route_.to, held, earliest_and_latest_now(route_.to.store).second);
+  } else if (!held.deleted) {
+    co_await keep_catalogue(route_.to, held, next, earliest_and_latest_now(route_.to.store).second);
   }
   group.is_loaded = false;
   co_await publish_skipping(route_.to, catalogue_series(route_.to, name), held.sequence, next.sequence,
@@ -346,15 +357,26 @@ Task<> Service::update_roster(std::string name, bool is_listed) {
   roster_ = next;
 }
 
-bool Service::is_audit_due() const {
+// A pass over the locks needs one to tell it what is garbage.
+Task<> Service::audit_if_due() {
   const Timestamp present = earliest_and_latest_now(route_.to.store).first;
-  return std::chrono::abs(present - claim_.note().audited) >= audit_period(claim_.note());
+  if (audit_trouble_ || std::chrono::abs(present - claim_.note().audited) >= audit_period(claim_.note()))
+    co_return co_await audit();
+  if (locks_.knows_needs()) co_return;
+  if (co_await locks_.is_due()) co_await audit();
+}
+
+Task<> Service::renew_locks_if_due() {
+  if (!is_taken_) co_return;
+  if (co_await locks_.is_due()) co_await locks_.renew();
+  locks_.require_known_rule();
 }
 
 // Steps go on beside it. Each group's catalogue is read between two of its steps, after `wanted` was emptied,
 // so all that a later one needs is asked for by this walk or by a later step.
 Task<> Service::audit() {
   const auto hollowed = co_await list_hollowed(route_.from);
+  locks_.before_walk();
   route_.wanted = route_.refilled = {};
   std::vector<Timeline> timelines;
   std::vector<Timeline> damaged;
@@ -373,9 +395,16 @@ Task<> Service::audit() {
   co_await copier.copy_timelines(timelines);
   for (const Timeline& timeline : damaged) co_await copier.copy_timeline(timeline, {}, true);
   co_await copier.copy_packs();
+  locks_.after_walk(copier);
   unproven_.insert(copier.newly_partial().begin(), copier.newly_partial().end());
+  const Duration pause = abs(earliest_and_latest_now(route_.to.store).first - claim_.note().audited);
+  const bool is_first = claim_.note().audited == Timestamp{};  // All that it has was verified just now.
+  Scrubbed scrubbed =
+      co_await scrub(route_, copier.packs(), claim_.note().last_scrubbed, is_first ? 0s : pause);
+  unproven_.merge(scrubbed.damaged);
   for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
   unproven_.clear();
+  co_await claim_.change([&](MirrorNote& note) { note.last_scrubbed = scrubbed.last; });
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
   const Timestamp expired = earliest_and_latest_now(route_.to.store).first - claim_.note().delete_after;
   co_await parallel_for(2, 2, [&](size_t part) -> Task<> {

@@ -7,6 +7,7 @@
 #include "history/standby/catalogue_watch.h"
 #include "node/mirror/claim.h"
 #include "node/mirror/copier.h"
+#include "node/mirror/locks.h"
 
 namespace varve::mirror {
 
@@ -17,6 +18,7 @@ struct Options {
   // loss, which is no figure. Off, since the mirror may have the only copy. Name a group once you have
   // restored what you want of it: see journal/mirror.md.
   std::set<std::string> accepted_losses;
+  VersionedStore* versions = nullptr;  // The second bucket's, for its locks.
 };
 
 struct GroupStatus {
@@ -30,7 +32,8 @@ struct GroupStatus {
 
 struct Status {
   std::map<std::string, GroupStatus> groups;
-  std::optional<Error> trouble;  // Of the last look at the first bucket, or else of the last audit.
+  std::optional<Error>
+      trouble;  // Of the last look at the first bucket, or else of the last audit or pass over locks.
   uint64_t copied_bytes = 0;
   uint64_t deleted_objects = 0;
 };
@@ -39,7 +42,8 @@ class Service {
  public:
   Service(Bucket from, Bucket to, Options options);
 
-  // Brings every group up to date, and audits the mirror if that is due. A group's failure is in its status.
+  // Brings every group up to date, audits the mirror and renews its locks, if those are due. A group's
+  // failure is in its status.
   Task<> catch_up();
 
   // Does so for ever, each group at its own pace. It ends only by throwing a refusal of the target.
@@ -69,21 +73,25 @@ class Service {
   Task<bool> descends_from(const Catalogue& held, const Catalogue& next);
   Task<bool> may_forget(Group& group, const Catalogue& next);
   Task<> update_roster(std::string name, bool is_listed);
-  bool is_audit_due() const;
   Task<> audit();
+  Task<> audit_if_due();
+  Task<> renew_locks_if_due();
   Task<> noting(std::optional<Error>& trouble, std::string what, Task<> work);
 
   std::unique_ptr<ObjectStore> source_;
   Options options_;
   Route route_;
   Claim claim_;
+  Locks locks_{options_.versions, route_, claim_};
   bool is_taken_ = false;
   std::map<std::string, Group> groups_;
   std::optional<Roster> roster_;
   std::map<std::string, bool> roster_changes_;
   std::optional<Error> trouble_;
   std::optional<Error> audit_trouble_;
-  std::set<PackId> unproven_;  // Partial packs that an audit has copied, until one has read the points back.
+  std::optional<Error> lock_trouble_;
+  std::set<PackId>
+      unproven_;  // Partial or damaged packs that an audit has met, until one has read the points back.
   uint64_t deleted_objects_ = 0;
   Semaphore stepping_{32};
   Semaphore enrolling_{1};

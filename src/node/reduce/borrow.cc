@@ -10,7 +10,9 @@
 namespace varve {
 namespace {
 
+// A round ends when nothing has arrived for so long, or after the longer time in any case.
 constexpr Duration kPatience = 3s;
+constexpr Duration kLongestRound = 20s;
 
 // What is not borrowed is uploaded again, so it is worth some lag.
 constexpr Duration kMostLagForTheLink = 10s;
@@ -92,12 +94,14 @@ class Borrower::Round {
       stored = co_await when_the_link_allows<Bytes>(
           [&] { return fetch_range(bucket_, id.pack, entry.stored, Urgency::kData); });
     }
+    renew_patience();
     const auto turn = co_await opens_.acquire();
     if (held_ >= limits_.memory) co_return;
     OldFrame frame =
         co_await offload(Pool::kCompute, [&] { return open_old(bucket_.key, id, entry, *stored); });
     held_ += frame.frame->frame.memory();
     frames_.push_back(std::move(frame));
+    renew_patience();
   }
 
   Task<> until_out_of_patience() const {
@@ -107,6 +111,8 @@ class Borrower::Round {
   std::vector<OldFrame> take() { return std::move(frames_); }
 
  private:
+  void renew_patience() { gives_up_at_ = std::min(now() + kPatience, ends_at_); }
+
   bool can_afford(bool is_own, bool is_duplicate) const {
     if (is_duplicate && !is_own) return true;
     return owner_.for_duplicates_.balance() > 0 && (is_duplicate || owner_.for_similar_.balance() > 0);
@@ -116,6 +122,7 @@ class Borrower::Round {
     PackTail tail =
         co_await when_the_link_allows<PackTail>([&] { return fetch_tail(bucket_, pack, Urgency::kData); });
     owner_.charge(tail.bytes.size());
+    renew_patience();
     co_return tail;
   }
 
@@ -126,7 +133,7 @@ class Borrower::Round {
         co_return co_await read();
       } catch (const Error& error) {
         if (error.code() != ErrorCode::kNoSpace || now() >= insists_until_) throw;
-        gives_up_at_ = now() + kPatience;
+        renew_patience();
       }
     }
   }
@@ -135,6 +142,7 @@ class Borrower::Round {
   Bucket bucket_;
   Limits limits_;
   Instant insists_until_;
+  Instant ends_at_ = now() + kLongestRound;
   Instant gives_up_at_ = now() + kPatience;
   size_t spent_ = 0;  // A guess, made before each fetch.
   size_t held_ = 0;

@@ -56,6 +56,9 @@ class CacheView {
   // gone differs from that of `unlike`, which is as long as the range.
   const uint8_t* read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const;
 
+  // The same, but always by the frame's steps, and into `out`.
+  void copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const;
+
   // Has the processor fetch what lies around these places, which it changes. A read would wait for each in
   // turn, and for each frame on the way.
   void prefetch(std::vector<Place>& places) const;
@@ -75,7 +78,6 @@ class CacheView {
     return lane <= lane_ || lane == (lane_ | FrameCache::kGrowing);
   }
   bool has_built_version(uint64_t page) const;
-  void copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const;
 
   uint64_t number_;
   std::shared_ptr<FrameCache> cache_;  // The last copy ends the view.

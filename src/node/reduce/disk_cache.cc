@@ -440,8 +440,8 @@ Task<std::vector<LentSlice>> DiskCache::to_lend(std::vector<Placed<StoredSlice>>
   co_return lent;
 }
 
-Task<std::vector<LentSlice>> DiskCache::lend(std::vector<uint64_t> keys, size_t budget) {
-  if (!file_.is_ready()) co_return std::vector<LentSlice>();
+Task<Loan> DiskCache::lend(std::vector<uint64_t> keys, size_t budget) {
+  if (!file_.is_ready()) co_return Loan();
   std::set<Span> chosen;
   {
     const auto turn = co_await file_.hold_marks();
@@ -452,6 +452,7 @@ Task<std::vector<LentSlice>> DiskCache::lend(std::vector<uint64_t> keys, size_t 
       }
     });
   }
+  const size_t wanted = chosen.size();
   std::erase_if(chosen, [&](const Span& slice) { return file_.is_in_memory(slice.begin); });
   const std::vector<Span> slices(chosen.begin(), chosen.end());
   const std::vector<Spans> reads = plan_reads(slices);
@@ -459,7 +460,10 @@ Task<std::vector<LentSlice>> DiskCache::lend(std::vector<uint64_t> keys, size_t 
   co_await read_all(reads, [&](size_t job, Span place, const Bytes& stored) {
     if (const auto slice = first_slice(stored)) by_job[job].emplace_back(place, *slice);
   });
-  co_return co_await to_lend(joined(by_job));
+  std::vector<Placed<StoredSlice>> found = joined(by_job);
+  Loan loan{.is_whole = found.size() == wanted};
+  loan.slices = co_await to_lend(std::move(found));
+  co_return loan;
 }
 
 Task<std::vector<OldFrame>> DiskCache::take_in(std::vector<LentSlice> lent, SliceOrigin origin) {

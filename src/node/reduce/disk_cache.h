@@ -24,6 +24,11 @@ struct LentSlice {
   std::vector<uint64_t> marks;
 };
 
+struct Loan {
+  std::vector<LentSlice> slices;
+  bool is_whole = false;  // No slice was left out because the lender's disk is slow or damaged.
+};
+
 class DiskCache {
  public:
   DiskCache(Disk& disk, uint64_t size, std::function<bool(PackId)> is_condemned)
@@ -72,7 +77,7 @@ class DiskCache {
   Task<Missing> missing(const Batch& batch);
 
   // Up to `budget` bytes of the slices with these marks. All their packs are in the store.
-  Task<std::vector<LentSlice>> lend(std::vector<uint64_t> keys, size_t budget);
+  Task<Loan> lend(std::vector<uint64_t> keys, size_t budget);
 
   // Opens and keeps what another node's lend() or next_to_mirror() gave. Returns them oldest first.
   Task<std::vector<OldFrame>> take_in(std::vector<LentSlice> lent, SliceOrigin origin);

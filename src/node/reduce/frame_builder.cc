@@ -275,6 +275,7 @@ BuiltFrame FrameBuilder::finish() {
   stored_.content = built_->name.content;
   stored_.frame.literals = frame.literals;
   stored_.frame.literals_owner = frame.literals_owner;
+  stored_.cached_bases.emplace(cache_, *built_);
   return std::move(stored_);
 }
 

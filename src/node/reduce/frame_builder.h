@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "node/reduce/admission.h"
+#include "node/reduce/cached_bases.h"
 #include "node/reduce/matcher.h"
 #include "node/reduce/slice.h"
 #include "stored/pack/block_sums.h"
@@ -17,6 +18,7 @@ struct BuiltFrame {
   std::vector<Hook> hooks;  // Of its literals: another node can use nothing else without fetching the bases.
   std::unique_ptr<SliceCutter> cutter;  // If the plan has slices. It is of use only until the lane ends.
   BlockSums sums;
+  std::optional<CachedBases> cached_bases;
 };
 
 struct FramePlan {

@@ -15,7 +15,7 @@ struct HeldFramesRequest {
 
 struct LendSlicesRequest {
   static constexpr std::string_view kMethod = "cache.lend";
-  using Reply = std::vector<LentSlice>;
+  using Reply = Loan;
   Bytes keys;  // Eight bytes each.
 };
 
@@ -50,7 +50,7 @@ size_t weight_of(const std::vector<FrameId>& frames, const Evidence& evidence) {
   return weight;
 }
 
-Task<std::vector<LentSlice>> lend(DiskCache& cache, Bytes packed) {
+Task<Loan> lend(DiskCache& cache, Bytes packed) {
   std::vector<uint64_t> keys(std::min(packed.size() / sizeof(uint64_t), kKeysInCall));
   std::ranges::copy_n(packed.data(), std::span(keys).size_bytes(), reinterpret_cast<uint8_t*>(keys.data()));
   return cache.lend(std::move(keys), kMaxLent);
@@ -115,9 +115,10 @@ Task<PeerCaches::Holdings> PeerCaches::find_holders(const Evidence& evidence) {
   co_return holdings;
 }
 
-Task<> PeerCaches::fetch_from(NodeName node, std::span<const uint64_t> keys, size_t& budget,
-                              std::vector<OldFrame>& slices) {
+Task<bool> PeerCaches::fetch_from(NodeName node, std::span<const uint64_t> keys, size_t& budget,
+                                  std::vector<OldFrame>& slices) {
   std::vector<LentSlice> all;
+  bool is_whole = true;
   co_await parallel_for(
       (keys.size() + kKeysInCall - 1) / kKeysInCall, kParallelCalls, [&](size_t i) -> Task<> {
         if (budget == 0) co_return;
@@ -126,11 +127,13 @@ Task<> PeerCaches::fetch_from(NodeName node, std::span<const uint64_t> keys, siz
         LendSlicesRequest request{
             Bytes::copy_of(ByteView(reinterpret_cast<const uint8_t*>(some.data()), some.size_bytes()))};
         auto lent = co_await ask(node, std::move(request), Lane::kBulk);
+        is_whole = is_whole && lent && lent->is_whole;
         if (!lent) co_return;
-        for (const LentSlice& slice : *lent) budget -= std::min(budget, slice.stored.size());
-        std::ranges::move(*lent, std::back_inserter(all));
+        for (const LentSlice& slice : lent->slices) budget -= std::min(budget, slice.stored.size());
+        std::ranges::move(lent->slices, std::back_inserter(all));
       });
   std::ranges::move(co_await cache_.take_in(std::move(all), SliceOrigin::kOwn), std::back_inserter(slices));
+  co_return is_whole;
 }
 
 Task<std::vector<OldFrame>> PeerCaches::fetch(const Batch& batch, Evidence& evidence, size_t budget) {
@@ -150,8 +153,8 @@ Task<std::vector<OldFrame>> PeerCaches::fetch(const Batch& batch, Evidence& evid
           holdings, {}, [&](const auto& holder) { return weight_of(holder.second, evidence); }));
       if (weight_of(best.mapped(), evidence) <= least / 2) break;
       const size_t before = slices.size();
-      co_await fetch_from(best.key(), missing.keys, budget, slices);
-      if (slices.size() == before) continue;
+      const bool is_whole = co_await fetch_from(best.key(), missing.keys, budget, slices);
+      if (!is_whole || slices.size() == before) continue;
       for (const FrameId id : best.mapped()) evidence.erase(id);
     }
   };

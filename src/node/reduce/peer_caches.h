@@ -24,8 +24,9 @@ class PeerCaches {
   using Holdings = std::map<NodeName, std::vector<FrameId>>;
 
   Task<Holdings> find_holders(const Evidence& evidence);
-  Task<> fetch_from(NodeName node, std::span<const uint64_t> keys, size_t& budget,
-                    std::vector<OldFrame>& slices);
+  // Returns whether the node lent all that it has of them, or all that the budget allows.
+  Task<bool> fetch_from(NodeName node, std::span<const uint64_t> keys, size_t& budget,
+                        std::vector<OldFrame>& slices);
   std::vector<NodeName> others() const;
   Task<> keep_mirroring();
 

@@ -4,6 +4,7 @@
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "base/util/mistakes.h"
 #include "node/reduce/borrow.h"
 #include "node/reduce/disk_cache.h"
 #include "node/reduce/effort.h"
@@ -11,7 +12,7 @@
 #include "node/reduce/load_meter.h"
 #include "node/reduce/peer_caches.h"
 #include "node/reduce/unfolder.h"
-#include "stored/pack/pack_file.h"
+#include "stored/pack/unsent_pack.h"
 
 namespace varve {
 namespace {
@@ -32,10 +33,12 @@ constexpr size_t kMostTextInBatch = 384 * kMiB;
 constexpr size_t kLeastLane = 4 * kMiB;
 constexpr size_t kSlicesInJob = 256;
 
+constexpr Duration kPlainAfterMistake = 1min;
+
 }  // namespace
 
 // Batches are scanned side by side. They take turns to be looked up, and again to have their bases recalled.
-// Then their lanes are matched side by side, also with those of other batches, and sealed.
+// Then their lanes are matched side by side, also with those of other batches, sealed, and read back.
 class Reducer::Pipeline {
  public:
   Pipeline(Bucket bucket, Index* index, ReducerOptions options)
@@ -62,6 +65,11 @@ class Reducer::Pipeline {
     Reduced reduced{.announcement = {runtime().random()}};
     Defer abandon([&] {
       for (const PackId pack : call.unreturned) forget(pack);
+    });
+    unread_.insert(call.number);
+    const Defer read([&] {
+      unread_.erase(call.number);
+      turn_changed_.notify();
     });
     {
       const auto place = calls_.insert(calls_.end(), &call);
@@ -99,8 +107,14 @@ class Reducer::Pipeline {
       PackHooks& hooks = reduced.announcement.packs.emplace_back(reduced.packs.back().id, PackHooks()).second;
       std::ranges::transform(frames, std::back_inserter(hooks), &BuiltFrame::hooks);
     }
-    co_await parallel_for(packs.size(), packs.size(),
-                          [&](size_t i) { return seal(packs[i], reduced.packs[i]); });
+    co_await parallel_for(packs.size(), packs.size(), [&](size_t i) -> Task<> {
+      std::vector<CachedBases> bases;
+      for (BuiltFrame& built : packs[i]) bases.push_back(std::exchange(built.cached_bases, {}).value());
+      co_await seal(packs[i], reduced.packs[i]);
+      if (!co_await reads_back(reduced.packs[i], reduced.recipes, bases)) reduced.is_wrong = true;
+      co_await offload(Pool::kBrief,
+                       [&] { bases.clear(); });  // The last ends the view, and frees what has left.
+    });
     for (const PackId own : std::exchange(call.unreturned, {})) reduced.leans_on.erase(own);
     reduced.announcement.leans_on = reduced.leans_on;
     co_return reduced;
@@ -122,6 +136,8 @@ class Reducer::Pipeline {
       });
     }
   }
+
+  void store_plainly() { plain_until_ = now() + kPlainAfterMistake; }
 
  private:
   // What later lanes know of a lane. It is gone once the lane is built, or its call has ended.
@@ -168,8 +184,11 @@ class Reducer::Pipeline {
       call.is_much_unfolded = true;
     }
     std::vector<FoundFold> folds;
-    if (dial_.effort() > kLowestEffort)
+    if (now() < plain_until_) {
+      for (HostWrite& write : writes) write.is_refresh = true;
+    } else if (dial_.effort() > kLowestEffort) {
       folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding());
+    }
     // Each lane costs a request to the store, so a node that keeps up has only one.
     const size_t lanes = calls_.size() > 1 ? options_.cores : 1;
     auto batch = co_await offload(Pool::kCompute, [&] {
@@ -218,7 +237,7 @@ class Reducer::Pipeline {
 
   bool may_recall(const Call& call) const {
     return *std::ranges::find(calls_, false, &Call::has_lanes) == &call &&
-           call.number < calls_.front()->number + kMostViews;
+           call.number < *unread_.begin() + kMostViews;
   }
 
   // In the turn to recall, so that no slice is on its way into the cache.
@@ -346,7 +365,7 @@ class Reducer::Pipeline {
       const auto turn = co_await sealing_.acquire();
       const int effort = dial_.effort();
       literals += frames[i].frame.literals.size();
-      const bool sorts = dial_.sorts(frames[i].frame.literals, now());
+      const bool sorts = now() >= plain_until_ && dial_.sorts(frames[i].frame.literals, now());
       co_await offload(Pool::kCompute, [&] {
         BuiltFrame built = std::move(frames[i]);
         const PackRange content = built.content;
@@ -364,6 +383,31 @@ class Reducer::Pipeline {
       frame_size_ =
           std::min(std::max(static_cast<size_t>(ratio * kStoredFrameSize), kSmallestFrame), kLargestFrame);
     }
+  }
+
+  Task<bool> reads_back(const NewPack& pack, const std::vector<Recipe>& recipes,
+                        const std::vector<CachedBases>& bases) {
+    try {
+      std::vector<std::vector<Piece>> by_frame;
+      const UnsentPack unsent = co_await offload(Pool::kCompute, [&] {
+        UnsentPack opened(bucket_.key, pack.id, pack.content);
+        std::vector<Piece> pieces;
+        for (const Recipe& recipe : recipes)
+          std::ranges::copy_if(recipe, std::back_inserter(pieces),
+                               [&](const Piece& one) { return one.pack == pack.id; });
+        by_frame = opened.sort_by_frame(std::move(pieces));
+        return opened;
+      });
+      if (by_frame.size() != bases.size()) throw PackError(pack.id, "it has other frames than were built");
+      co_await parallel_for(bases.size(), options_.cores, [&](size_t i) -> Task<> {
+        const auto turn = co_await sealing_.acquire();
+        co_await offload(Pool::kCompute, [&] { unsent.require_pieces(i, by_frame[i], std::cref(bases[i])); });
+      });
+    } catch (const Error& error) {
+      report_mistake(fmt::format("a new pack does not read back: {}", error.what()));
+      co_return false;
+    }
+    co_return true;
   }
 
   Bucket bucket_;
@@ -384,7 +428,9 @@ class Reducer::Pipeline {
   std::multimap<uint64_t, PackId> new_packs_;  // By call, from the oldest that is not yet matched.
   uint64_t last_call_ = 0;
   uint64_t last_looked_up_ = 0;
-  std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
+  std::list<Call*> calls_;     // Those that are not yet matched, oldest first.
+  std::set<uint64_t> unread_;  // Those whose packs are not yet read back.
+  Instant plain_until_ = Instant::min();
   Signal turn_changed_;
   Semaphore entering_{1};
   Semaphore recalling_{1};
@@ -404,5 +450,6 @@ Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag, Durat
 
 void Reducer::announce(Announcement announcement) { pipeline_->announce(std::move(announcement)); }
 void Reducer::forget(PackId pack) { pipeline_->forget(pack); }
+void Reducer::store_plainly() { pipeline_->store_plainly(); }
 
 }  // namespace varve

@@ -52,6 +52,9 @@ struct Reduced {
   std::set<PackId> leans_on;
 
   Announcement announcement;
+
+  // A pack does not give back what its pieces say, which has been reported. Store none of them.
+  bool is_wrong = false;
 };
 
 // How to reach the other nodes' disk caches. Stop `server` before destroying the reducer.
@@ -106,6 +109,9 @@ class Reducer {
   // Calls that begin from now on will not lean on this pack. Call it for a new pack that will never be
   // committed, for a damaged one, and for each condemned one before its sweep may go on.
   void forget(PackId pack);
+
+  // After a mistake. For a while, writes are stored as they came: without copies, folds or sorting.
+  void store_plainly();
 
  private:
   class Pipeline;

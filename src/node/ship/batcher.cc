@@ -1,7 +1,9 @@
 #include "node/ship/batcher.h"
 
 #include "base/runtime/offload.h"
+#include "base/util/mistakes.h"
 #include "node/ship/backlog_parts.h"
+#include "node/ship/recipe_check.h"
 
 namespace varve {
 namespace {
@@ -39,6 +41,24 @@ uint64_t untaken_size(const GroupShipper& group) {
 
 // More is being written.
 uint64_t with_slack(uint64_t bytes) { return bytes + (bytes / 8) + (64 * kKiB); }
+
+// Gives each write its recipe in place of its bytes. Returns whether each is the recipe of what the host
+// wrote.
+bool hand_out(std::vector<Recipe>& recipes, const std::vector<std::shared_ptr<Window>>& windows,
+              const std::set<PackId>& packs) {
+  size_t wrong = 0;
+  auto recipe = recipes.begin();
+  for (const auto& window : windows) {
+    for (Record& record : window->records) {
+      if (record.kind != RecordKind::kWrite) continue;
+      wrong += is_recipe_of(record, *recipe, packs) ? 0 : 1;
+      window->recipes.push_back(std::move(*recipe++));
+      record = slim(std::move(record));
+    }
+  }
+  if (wrong > 0) report_mistake(fmt::format("the pieces of {} writes are not what their hosts wrote", wrong));
+  return wrong == 0;
+}
 
 }  // namespace
 
@@ -200,11 +220,10 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   std::vector<HostWrite> writes;
   co_await offload(Pool::kCompute, [&] {
     for (const auto& window : windows) {
-      for (Record& record : window->records) {
+      for (const Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
         writes.push_back({window->group, record.volume, record.offset, record.payload,
                           window->refreshes.contains(record.position)});
-        record = slim(std::move(record));
       }
     }
   });
@@ -215,24 +234,28 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
       std::min(kLongestReservationWait, from_seconds(kJournalLedInAWait * seconds_to_fill_journal())),
       starving_bytes > host_bytes / 2 ? Reducer::Search::kThisNode : Reducer::Search::kCluster);
 
+  for (const NewPack& pack : reduced.packs) batch->packs.insert(pack.id);
   batch->needs = std::move(reduced.leans_on);
+  batch->needs.insert(batch->packs.begin(), batch->packs.end());
+  batch->is_wrong =
+      !co_await offload(Pool::kCompute, [&] { return hand_out(reduced.recipes, windows, batch->packs); }) ||
+      reduced.is_wrong;
   uint64_t pack_bytes = 0;
   for (NewPack& pack : reduced.packs) {
-    batch->packs.insert(pack.id);
-    batch->needs.insert(pack.id);
     ++shared_.counters.packs;
     pack_bytes += size_of(pack.content);
-    shared_.uploader.upload(std::move(pack));
-  }
-  tasks_.spawn(announce(batch->needs, std::move(reduced.announcement)));
-  co_await offload(Pool::kCompute, [&] {
-    auto recipe = reduced.recipes.begin();
-    for (const auto& window : windows) {
-      for (const Record& record : window->records) {
-        if (record.kind == RecordKind::kWrite) window->recipes.push_back(std::move(*recipe++));
-      }
+    if (batch->is_wrong) {
+      shared_.reducer.forget(pack.id);
+      shared_.uploader.drop(pack.id);
+    } else {
+      shared_.uploader.upload(std::move(pack));
     }
-  });
+  }
+  if (batch->is_wrong) {
+    shared_.reducer.store_plainly();
+  } else {
+    tasks_.spawn(announce(batch->needs, std::move(reduced.announcement)));
+  }
   for (const auto& window : windows) {
     window->batch = batch;
     if (const auto group = groups_.find(window->group); group != groups_.end()) group->second->wake();

@@ -1,6 +1,7 @@
 #include "node/ship/catalogue_writer.h"
 
 #include "node/log/placement.h"
+#include "node/ship/later_verdicts.h"
 
 namespace varve {
 namespace {
@@ -193,6 +194,7 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
   next.sequence = next_sequence(published_.value().sequence, era_);
   const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
   co_await log_.note_served(next.state.time);
+  add_later_verdicts(next.state, log_.committed());  // Only now: that note may be of a later epoch.
   log_.add_late_vouches(next.state);
   while (true) {
     const auto group = co_await load_group();

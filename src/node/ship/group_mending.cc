@@ -1,9 +1,11 @@
 // What a GroupShipper does when a check has found damage, or that some is gone.
 #include <spdlog/spdlog.h>
 
+#include "clients/s3/object_refused.h"
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 #include "node/ship/group_shipper.h"
+#include "stored/catalogue/thinnings.h"
 #include "stored/timeline/fallbacks.h"
 #include "stored/timeline/mend.h"
 #include "stored/timeline/objects.h"
@@ -13,14 +15,15 @@ namespace {
 
 constexpr Duration kCopyPointsEvery = 5s;
 
-Task<bool> has_lost_its_points(Bucket bucket, Timeline timeline) {
+// Why the list cannot be read, if it cannot.
+Task<std::optional<Error>> loss_of_points(Bucket bucket, Timeline timeline) {
   try {
     co_await load_retention(bucket, std::move(timeline));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
-    co_return true;
+    co_return error;
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -48,24 +51,33 @@ Task<> GroupShipper::keep_points_copied() {
   }
 }
 
-// Without a copy, all that can be done is to list what the policy and the pins would have kept. That holds
-// only for as long as those do.
-Task<CatalogueWriter::Rules> GroupShipper::relist(Catalogue& next) {
+// Without a copy, all that can be done is to list what the policies and the pins would have kept. That holds
+// only for as long as those do, and may leave out points. So it is not done while the store only refuses the
+// list or its copy: either may be sound. Returns nothing then.
+Task<std::optional<CatalogueWriter::Rules>> GroupShipper::relist(Catalogue& next, bool is_refused) {
   Kv& kv = shared_.catalogue.kv;
+  std::optional<std::vector<Timestamp>> copy;
+  try {
+    copy = co_await load_copy_of_points(kv, timeline_.bucket(), next.group, next.timeline.points.value());
+  } catch (const ObjectRefused&) {
+    is_refused = true;
+  }
+  if (!copy && is_refused) co_return std::nullopt;
   const ObjectId id = timeline_.draw();
-  if (const auto points =
-          co_await load_copy_of_points(kv, timeline_.bucket(), next.group, next.timeline.points.value())) {
-    co_await put_value(timeline_.bucket(), id, *points);
+  if (copy) {
+    co_await put_value(timeline_.bucket(), id, *copy);
     next.timeline.points = id;
     co_return CatalogueWriter::Rules();
   }
   const GroupPolicy policy = (co_await load<GroupInfo>(kv, group_key(next.group.name))).value.policy;
   const auto pinned = pinned_times((co_await load_bookmarks(kv, next.group.id)).value);
-  GroupPolicy thinned_at_once = policy;  // `keep_all` may have been shorter when the list was made.
-  thinned_at_once.keep_all = {};
-  const Retention plan = plan_retention(thinned_at_once, next.state, {}, catalogue_.clock(policy).now,
-                                        with_pins_of_log(pinned, log_->committed()));
-  next.timeline = co_await relist_points(timeline_.bucket(), id, next.timeline, plan.points);
+  std::vector<Thinning> thinnings = next.thinnings;
+  if (thinnings.empty()) {  // Releases up to 0.4.0 did not note them.
+    const Timestamp time = catalogue_.clock(policy).now;
+    thinnings.push_back({.keep = policy.keep, .at = time, .all_since = time});
+  }
+  const auto points = replay_thinnings(thinnings, next.state, with_pins_of_log(pinned, log_->committed()));
+  next.timeline = co_await relist_points(timeline_.bucket(), id, next.timeline, points);
   co_return same_rules(policy, pinned);
 }
 
@@ -75,20 +87,21 @@ Task<Mended> GroupShipper::mend_now(const std::vector<Timestamp>& unlinked) {
     Catalogue next = catalogue_.published().value();
     timeline_.begin();
     const auto next_id = [this] { return timeline_.draw(); };
-    const bool relists = co_await has_lost_its_points(bucket, next.timeline);
-    CatalogueWriter::Rules still_right;
-    if (relists) still_right = co_await relist(next);
+    const std::optional<Error> loss = co_await loss_of_points(bucket, next.timeline);
+    std::optional<CatalogueWriter::Rules> relisted;
+    if (loss) relisted = co_await relist(next, is_refusal(*loss));
     const Mending mending =
         co_await mend_timeline(bucket, next_id, shared_.budget, next.timeline, next.state);
     Mended mended{.shipped = next.state.time};
+    if (loss && !relisted) mended.refused_list = next.timeline.points;
     for (const auto& [volume, ranges] : mending.unknown)
       mended.unknown[next.state.volumes.at(volume).name] = ranges;
     if (mending.timeline) next.timeline = *mending.timeline;
     const std::vector<Outage> spoiled = (co_await shared_.load_spoiled(next.group.name)).stretches;
     const bool has_news = std::exchange(next.spoiled, spoiled) != spoiled;
     const bool links = link_checkpoints(next.timeline, unlinked);
-    if ((!relists && !links && !mending.timeline && !has_news) ||
-        co_await catalogue_.commit(next, timeline_.referents(), still_right))
+    if ((!relisted && !links && !mending.timeline && !has_news) ||
+        co_await catalogue_.commit(next, timeline_.referents(), relisted.value_or(nullptr)))
       co_return mended;
     co_await after_refusal();
   }

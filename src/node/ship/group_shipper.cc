@@ -6,7 +6,7 @@
 #include "base/runtime/offload.h"
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
-#include "node/ship/later_verdicts.h"
+#include "stored/catalogue/thinnings.h"
 
 namespace varve {
 namespace {
@@ -53,8 +53,15 @@ void GroupShipper::hurry(Duration delay) {
   changed_.notify();
 }
 
+// A cluster that adopts the bucket collects by the policy that it finds there.
+bool GroupShipper::has_unshipped_policy() const {
+  const GroupInfo* group = shared_.directory.groups().find(log_->group().name);
+  const auto& published = catalogue_.published();
+  return group != nullptr && published && group->policy != published->group.policy;
+}
+
 Duration GroupShipper::idle_period() const {
-  if (log_->holds_old_segments()) return kPressedIdlePeriod;
+  if (log_->holds_old_segments() || has_unshipped_policy()) return kPressedIdlePeriod;
   const size_t round =
       shared_.directory.groups().all().size() * (catalogue_.published_size() + kRequestOverhead);
   return std::max({kLeastIdlePeriod,
@@ -77,6 +84,7 @@ void GroupShipper::poll() {
     if (verdicts_ || queue_.has_untaken_news()) hurry();
     verdicts_ = verdicts;
   }
+  if (has_unshipped_policy() && hurry_until_ <= published->state.position) hurry();
   if (state.last_news > published->state.position) last_news_ = now();
   if (queue_.has_untaken_news()) {
     if (queue_.untaken_bytes() == 0) hurry(kNewsWithoutWritesWaits);
@@ -154,9 +162,18 @@ Task<> GroupShipper::start_ahead() {
 
 // So that the lag is known while the store is down. A log is released only as far as the store has it.
 Task<> GroupShipper::inherit(Catalogue last) {
-  if (last.state.last_news > log_->released().position) co_return;
   queue_.continue_from(last.state);
   co_await queue_.date_untaken();
+  // The store may lack the last commit, so that one's writes count as waiting too.
+  if (GroupState stored = log_->released(); last.state.last_news > stored.position) {
+    for (const Record& record : co_await log_->read(stored.position + 1, 256 * kKiB)) {
+      if (record.position > last.state.position) break;
+      stored.time = record.time - 1ns;
+      if (record.changes_content() || record.kind == RecordKind::kSynced) break;
+      stored.apply(record);
+    }
+    last.state = std::move(stored);
+  }
   inherited_ = std::move(last);
 }
 
@@ -230,6 +247,13 @@ bool GroupShipper::is_commit_due() const {
 }
 
 Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, Windows windows) {
+  if (std::ranges::any_of(windows,
+                          [](const auto& window) { return window->batch && window->batch->is_wrong; })) {
+    queue_.rewind(last.state);
+    hurry();
+    throw Error(ErrorCode::kFailed, "a batch was reduced wrongly, so its writes are stored again");
+  }
+  watch_bases(windows);
   Draft draft{windows, last};
   Catalogue& next = draft.catalogue;
   next.state = windows.back()->state;
@@ -260,8 +284,22 @@ Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, Windows windows) {
   co_return draft;
 }
 
+void GroupShipper::watch_bases(const Windows& windows) {
+  std::set<PackId> bases;
+  for (const auto& window : windows) {
+    if (!window->batch) continue;
+    for (const PackId pack : window->batch->needs) {
+      if (!window->batch->packs.contains(pack) && shared_.uploader.is_stored(pack)) bases.insert(pack);
+    }
+  }
+  shared_.bases.begin(log_->group().name, bases);
+}
+
 Task<> GroupShipper::commit(Draft draft) {
-  add_later_verdicts(draft.catalogue.state, log_->committed());
+  if (!is_starving_) {
+    co_await shared_.bases.wait_for(draft.referents.bases);
+    for (const auto& window : draft.windows) co_await shared_.spot_check.examine(window);
+  }
   if (now() > draft.is_examined_until)
     co_await catalogue_.examine(catalogue_.published().value(), draft.catalogue, draft.referents);
   const auto decided = co_await catalogue_.decide(std::move(draft.catalogue), draft.referents);
@@ -394,6 +432,7 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
     if (plan == kept && next.spoiled == spoiled.stretches) co_return Thinned{next.timeline};
     next.spoiled = spoiled.stretches;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
+    note_thinning(next.thinnings, group.policy, time, {next.timeline.all_since, plan.points});
     if (request.dry_run ||
         co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))
       co_return Thinned{next.timeline};

@@ -3,10 +3,12 @@
 #pragma once
 
 #include "base/runtime/rate_meter.h"
+#include "node/ship/base_watch.h"
 #include "node/ship/catalogue_writer.h"
 #include "node/ship/commit_rate.h"
 #include "node/ship/news_ages.h"
 #include "node/ship/shipper.h"
+#include "node/ship/spot_check.h"
 #include "node/ship/timeline_draft.h"
 #include "node/ship/window_queue.h"
 #include "protocol/ship_messages.h"
@@ -21,6 +23,8 @@ class GroupShipper {
     Directory& directory;
     Uploader& uploader;
     Reducer& reducer;
+    BaseWatch& bases;
+    SpotCheck& spot_check;
     TimelineBudget budget;
     LoadSpoiled load_spoiled;
     ShipCounters counters;
@@ -93,6 +97,7 @@ class GroupShipper {
   bool is_commit_due() const;
   Task<> draft_ahead(const Catalogue& last);
   Task<Draft> draft(Catalogue last, Windows windows);
+  void watch_bases(const Windows& windows);
   Task<> commit(Draft draft);
   Task<> finish(const CatalogueWriter::Decided& decided, const Windows& windows, Stage& stage);
   Task<> prepare_next(const Catalogue& last, const Stage& stage);
@@ -102,8 +107,9 @@ class GroupShipper {
   Task<Thinned> thin_now(const ThinRequest& request);
   Task<Mended> mend_now(const std::vector<Timestamp>& unlinked);
   Task<> keep_points_copied();
-  Task<CatalogueWriter::Rules> relist(Catalogue& next);
+  Task<std::optional<CatalogueWriter::Rules>> relist(Catalogue& next, bool is_refused);
   static CatalogueWriter::Rules same_rules(GroupPolicy policy, std::vector<Timestamp> pinned);
+  bool has_unshipped_policy() const;
   Duration idle_period() const;
   std::optional<Duration> lag() const;
   std::string trouble() const;

@@ -12,6 +12,9 @@ namespace {
 // How long a caller waits for a new leader to find out what the store has.
 constexpr Duration kFencePatience = 6s;
 
+// `varve status` takes 4 s of silence for a failure, but a leader that is still finding out has none.
+constexpr Duration kStatusPatience = 3500ms;
+
 // A splitter that runs is heard within this time, even across a failover.
 constexpr Duration kLongestSilence = 5s;
 
@@ -76,6 +79,8 @@ std::optional<Duration> GroupShipper::lag() const {
   const auto& published = catalogue_.published() ? catalogue_.published() : inherited_;
   if (!published) return std::nullopt;
   std::optional<Timestamp> oldest = queue_.oldest_change();
+  // Nothing may wait, or all of a commit that was cut short: see inherit().
+  if (!oldest && published->last_change > published->state.time) return std::nullopt;
   // A write in the store does not count while a gap, a first copy or a silent splitter hides it.
   if (published->last_change && covered_until(exact_view(published->state)) < published->last_change)
     oldest = newest_exact_point(published->state).value_or(published->first_change.value_or(Timestamp{}));
@@ -102,7 +107,7 @@ Task<> GroupShipper::wait_for_fence() {
 }
 
 Task<ShipStatus> GroupShipper::status() {
-  co_await wait_for_fence();
+  co_await race(wait_for_fence(), sleep_for(kStatusPatience));
   co_await log_->tick();
   const auto& published = catalogue_.published();
   const std::optional<Duration> behind = lag();
@@ -144,7 +149,7 @@ Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Durat
     if (published && is_judged && covers(published->state, last_change, wanted) &&
         has_verdict(published->state, log_->committed(), wanted) &&
         catalogue_.published_bookmarks() >= bookmarks)
-      co_return covered_until(view_without_bypasses(published->state)).value_or(Timestamp{});
+      co_return covered_until(exact_view(published->state)).value_or(Timestamp{});
     const bool in_log = is_judged && covers(log_->committed(), last_change, wanted);
     if (now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "{} is not shipped yet: {}", log_->group().name,

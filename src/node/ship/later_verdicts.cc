@@ -19,6 +19,11 @@ std::vector<Outage> news_until(Timestamp last, const std::vector<Outage>& found,
   return news;
 }
 
+// After which moment a recovery has left the volume in doubt, if that has not ended.
+std::optional<Timestamp> in_doubt_since(const VolumeState& volume) {
+  return volume.doubt != Doubt::kNone ? std::optional(volume.doubted_since) : volume.rechecked_since;
+}
+
 }  // namespace
 
 void add_later_verdicts(GroupState& shipped, const GroupState& log) {
@@ -26,6 +31,13 @@ void add_later_verdicts(GroupState& shipped, const GroupState& log) {
        {&GroupState::gaps, &GroupState::unproven, &GroupState::suspect, &GroupState::unconfirmed}) {
     for (const Outage& stretch : news_until(shipped.time, log.*list, shipped.*list))
       insert_stretch(shipped.*list, stretch);
+  }
+  // That recovery's snapshot is still to be shipped, and will take the place of this verdict.
+  for (const auto& [id, volume] : shipped.volumes) {
+    const auto later = log.volumes.find(id);
+    if (in_doubt_since(volume) || later == log.volumes.end()) continue;
+    if (const auto since = in_doubt_since(later->second); since && *since < shipped.time)
+      insert_stretch(shipped.unproven, {*since, shipped.time + 1ns});
   }
   for (const auto& [host, stretches] : log.withheld) {
     for (const Outage& stretch : news_until(shipped.time, stretches, {}))

@@ -52,8 +52,10 @@ bool merge(std::vector<Outage>& outages, const Retention& kept, std::span<const 
 }  // namespace
 
 bool merge_outages(GroupState& state, const Retention& kept, std::span<const Timestamp> named) {
-  const bool merged_gaps = merge(state.gaps, kept, named);
-  if (!merge(state.first_copies, kept, named) && !merged_gaps) return false;
+  bool has_merged = false;
+  for (std::vector<Outage>* outages : {&state.gaps, &state.first_copies, &state.unproven, &state.suspect})
+    has_merged |= merge(*outages, kept, named);
+  if (!has_merged) return false;
   state.close_finished_outages();
   return true;
 }

@@ -1,4 +1,5 @@
-// Bounds the number of a group's gaps, by joining neighbours. The moments between them stop being points.
+// Bounds the number of a group's gaps and stretches of doubt, by joining neighbours. The moments between them
+// get their verdict.
 #pragma once
 
 #include "stored/timeline/retention.h"
@@ -13,7 +14,8 @@ constexpr size_t kOutagesWithoutLoss = 10'000;
 static_assert(kOutagesListedExactly < kOutagesWithoutLoss && kOutagesWithoutLoss < kMaxOutages);
 
 inline bool has_many_outages(const GroupState& state) {
-  return std::max(state.gaps.size(), state.first_copies.size()) > kOutagesListedExactly;
+  return std::max({state.gaps.size(), state.first_copies.size(), state.unproven.size(),
+                   state.suspect.size()}) > kOutagesListedExactly;
 }
 
 // Gives up the expired stretches, then the shortest without a point that thinning has kept, but never one

@@ -1,5 +1,6 @@
 #include "node/ship/shipper.h"
 
+#include "base/util/mistakes.h"
 #include "node/log/each_log.h"
 #include "node/ship/batcher.h"
 #include "node/ship/bookmarks.h"
@@ -57,6 +58,8 @@ class NodeShipper : public Shipper, Sender {
                   .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server},
                   .uplink_is_full = [this] { return batcher_.fills_uplink(); },
                   .is_behind = [this] { return batcher_.is_behind(); }}),
+        bases_({parts_.link.store(Purpose::kOptional), parts_.bucket.key}, condemned_, parts_.on_rotten_base),
+        spot_check_({parts_.link.store(Purpose::kOptional), parts_.bucket.key}, condemned_, reducer_),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
             {parts_.kv, parts_.bucket, tenancy_, proof_, condemned_, parts_.logs, witness_,
@@ -64,6 +67,8 @@ class NodeShipper : public Shipper, Sender {
             parts_.directory,
             uploader_,
             reducer_,
+            bases_,
+            spot_check_,
             {.span_segments = parts_.options.span_segments, .block_entries = parts_.options.block_entries},
             parts_.load_spoiled},
         batcher_(shared_, groups_, parts_.options) {
@@ -86,6 +91,7 @@ class NodeShipper : public Shipper, Sender {
       if (!trouble.empty()) counters.trouble = trouble;
     }
     counters.uplink_is_full = uploader_.is_full();
+    counters.mistakes = mistakes_reported();
     return counters;
   }
 
@@ -241,6 +247,8 @@ class NodeShipper : public Shipper, Sender {
   ObjectIds ids_;
   Uploader uploader_;
   Reducer reducer_;
+  BaseWatch bases_;
+  SpotCheck spot_check_;
   Bookmarks bookmarks_;
   GroupShipper::Shared shared_;
   GroupShippers groups_;

@@ -45,6 +45,7 @@ class Shipper {
         server;  // Gets the handlers of protocol/ship_messages.h. Stop it before destroying the shipper.
     ShipOptions options;
     LoadSpoiled load_spoiled;
+    std::function<void(const std::string& group, PackId pack)> on_rotten_base;
   };
 
   static std::unique_ptr<Shipper> start(Parts parts);

@@ -40,6 +40,11 @@ bool Uploader::has_room(uint64_t reducing) const {
 
 void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
 
+void Uploader::drop(PackId pack) {
+  unstored_.erase(pack);
+  on_stored_(pack);
+}
+
 Task<> Uploader::send(NewPack pack) {
   const uint64_t size = size_of(pack.content);
   pending_bytes_ += size;

@@ -30,6 +30,9 @@ class Uploader {
 
   void upload(NewPack pack);
 
+  // It will never be stored. A commit that leans on it finds it missing, and is made again.
+  void drop(PackId pack);
+
   // False from next_pack() until the pack has arrived. True for the packs of others.
   bool is_stored(PackId pack) const { return !unstored_.contains(pack); }
 

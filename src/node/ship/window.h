@@ -11,6 +11,7 @@ struct Shipment {
   Uploader::Hold hold;
   std::set<PackId> packs;
   std::set<PackId> needs;  // Those, and all that they lean on.
+  bool is_wrong = false;   // By a mistake. Its packs are not stored, and its windows must be taken again.
 };
 
 // Consecutive records of one log.

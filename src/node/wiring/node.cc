@@ -59,7 +59,8 @@ class WiredNode : public Node {
                                  rpc_,
                                  server_,
                                  parts.ship,
-                                 std::bind_front(load_spoiled, std::ref(kv_))})),
+                                 std::bind_front(load_spoiled, std::ref(kv_)),
+                                 std::bind_front(&DamageFollower::follow_up, &damage_)})),
         splitters_(
             *logs_, [this](const std::string& host) { return credentials_.is_host_revoked(host); }, server_),
         orders_(*logs_, splitters_, server_),
@@ -72,7 +73,7 @@ class WiredNode : public Node {
         credentials_(
             kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); },
             [this] { return logs_->is_time_agreed(); }),
-        audit_(name_, kv_, parts.journal_disk, server_),
+        audit_(name_, kv_, parts.journal_disk, server_, [this] { return logs_->cluster_time(); }),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),
         upgrade_(kv_, parts.self.release, server_) {
@@ -93,6 +94,7 @@ class WiredNode : public Node {
   CredentialList& credentials() override { return credentials_; }
   ClusterClient& cluster() override { return cluster_; }
   Link& link() override { return link_; }
+  Timestamp cluster_time() const override { return logs_->cluster_time(); }
 
   ~WiredNode() override { server_.stop(); }
 

@@ -44,6 +44,7 @@ class Node {
   virtual CredentialList& credentials() = 0;
   virtual ClusterClient& cluster() = 0;
   virtual Link& link() = 0;
+  virtual Timestamp cluster_time() const = 0;
 
   // Returns if an administrator removes it from the cluster.
   virtual Task<> wait_until_removed() = 0;

@@ -54,7 +54,8 @@ Task<Authenticity> judge(Key key, std::string name, Bytes content) {
       co_return kOursButMayBePartial;
     }
     // Notes of hollowing are empty, and so is the copy of a catalogue that has a successor.
-    if (!content.empty() || !(id || name.ends_with("-copy"))) unwrap(key, name, content);
+    if (content.empty() && (id || name.ends_with("-copy"))) co_return kOursButMayBePartial;
+    unwrap(key, name, content);
     co_return kOurs;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;

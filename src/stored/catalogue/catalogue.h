@@ -23,6 +23,14 @@ struct Bookmark {
   bool operator==(const Bookmark&) const = default;
 };
 
+// The last time that history was thinned under one policy.
+struct Thinning {
+  Duration keep_all{};
+  std::vector<RetentionTier> keep;
+  Timestamp at;
+  Timestamp all_since;  // As it left the timeline.
+};
+
 struct Catalogue {
   uint64_t sequence = 0;  // Rises with each commit under the group's name. Zero before the first.
   GroupInfo group;
@@ -36,6 +44,7 @@ struct Catalogue {
   bool may_lack_bookmarks = false;  // A node read it from the store, for want of etcd.
   bool later_is_damaged = false;    // Or may be lost. Its points are exact all the same.
   std::vector<Outage> spoiled;      // The stretches in which known damage spoils some or all points.
+  std::vector<Thinning> thinnings;  // Oldest first. A lost list of points is worked out from them.
 
   const Bookmark* find_bookmark(std::string_view name) const;
 };

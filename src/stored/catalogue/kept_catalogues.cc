@@ -12,6 +12,7 @@ namespace varve {
 namespace {
 
 constexpr std::string_view kFolder = "mirror/kept/";
+constexpr std::string_view kBeforeNewPolicy = "-policy";
 constexpr Duration kListingPatience = 10s;
 
 std::string folder_of(const Bucket& bucket, const GroupInfo& group) {
@@ -49,10 +50,43 @@ Task<std::optional<Catalogue>> search(Bucket bucket, std::span<const std::string
 
 }  // namespace
 
-Task<> keep_catalogue(Bucket bucket, Catalogue catalogue, Timestamp since) {
-  const std::string key = fmt::format("{}{:016x}-{:016x}", folder_of(bucket, catalogue.group),
-                                      catalogue.sequence, since.time_since_epoch().count());
-  co_await bucket.store.put(key, {wrap(bucket.key, key, encode(catalogue))}, Urgency::kMetadata);
+Task<> keep_catalogue(Bucket bucket, Catalogue held, const Catalogue& next, Timestamp since) {
+  const bool is_new_policy = held.group.policy.keep_all != next.group.policy.keep_all ||
+                             held.group.policy.keep != next.group.policy.keep;
+  if (!is_new_policy && next.timeline.all_since == held.timeline.all_since &&
+      next.timeline.points == held.timeline.points)
+    co_return;
+  const std::string key =
+      fmt::format("{}{:016x}{}-{:016x}", folder_of(bucket, held.group), held.sequence,
+                  is_new_policy ? kBeforeNewPolicy : "", since.time_since_epoch().count());
+  co_await bucket.store.put(key, {wrap(bucket.key, key, encode(held))}, Urgency::kMetadata);
+}
+
+Task<bool> keeps_what_a_policy_dropped(Bucket bucket, Catalogue newest) {
+  const Timestamp time = newest.state.time;
+  for (const ListedObject& object : co_await bucket.store.list(folder_of(bucket, newest.group))) {
+    if (object.key.find(kBeforeNewPolicy) == std::string::npos) continue;
+    try {
+      const std::optional<Catalogue> kept = co_await read_kept(bucket, object.key);
+      if (!kept || kept->group.id != newest.group.id ||
+          kept->sequence / kEraLength != newest.sequence / kEraLength)
+        continue;
+      const Retention had = co_await load_retention(bucket, kept->timeline);
+      const Retention has = co_await load_retention(bucket, newest.timeline);
+      const Retention would = plan_retention(kept->group.policy, newest.state, had, time, {});
+      const Timestamp first = std::max(would.all_since, kept->state.first_point.value_or(time));
+      if ((first < has.all_since && first < kept->state.time) ||
+          !std::ranges::all_of(would.points, [&](Timestamp point) { return has.keeps(point); }))
+        co_return true;
+    } catch (const Error& error) {  // Then it gives no moment either.
+      if (error.code() != ErrorCode::kDamaged) throw;
+    }
+  }
+  co_return false;
+}
+
+std::optional<Timestamp> kept_since(std::string_view key) {
+  return key.starts_with(kFolder) ? std::optional(start_of(std::string(key))) : std::nullopt;
 }
 
 Task<> drop_kept_catalogues(Bucket bucket, Timestamp time, std::optional<GroupInfo> only) {

@@ -56,7 +56,7 @@ class Series::Search {
       ask(series_.key_of(sequence));
       ask(series_.copy_key_of(sequence));
     }
-    for (const uint64_t weight : kWeights) ask(series_.key_of(round_up(sequence, weight)));
+    for (std::string& key : series_.keys_after(sequence)) ask(std::move(key));
     ask(series_.copy_key_of(sequence + 1));
   }
 
@@ -151,6 +151,12 @@ class Series::Search {
 };
 
 std::string Series::key_of(uint64_t sequence) const { return fmt::format("{}{:016x}", folder_, sequence); }
+
+std::vector<std::string> Series::keys_after(uint64_t sequence) const {
+  std::vector<std::string> keys;
+  for (const uint64_t weight : kWeights) keys.push_back(key_of(round_up(sequence, weight)));
+  return keys;
+}
 
 Task<size_t> Series::put(std::string key, Bytes content) const {
   const Bytes stored = wrap(bucket_.key, key, content);

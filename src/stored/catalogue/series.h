@@ -83,6 +83,13 @@ class Series {
   // It then answers as survey(). Otherwise it says nothing about earlier versions.
   Task<Survey> survey_from(uint64_t expected) const;
 
+  // If there is a later version, one of these is stored, and is never deleted.
+  std::vector<std::string> keys_after(uint64_t sequence) const;
+
+  // Says that there is a later version, in a bucket that lets no copy be deleted or emptied.
+  std::string marker_key_of(uint64_t sequence) const { return key_of(sequence) + "-old"; }
+  std::optional<uint64_t> sequence_of(std::string_view key) const;
+
   // Whether no reader needs `key` once `newest` is whole.
   bool is_superseded(std::string_view key, uint64_t newest) const;
 
@@ -91,10 +98,7 @@ class Series {
 
   // Release 0.1.0 overwrote this key with each version, and wrote no other copy.
   std::string shared_copy_key() const { return folder_ + "newest"; }
-  // Says that there is a later version, in a bucket that lets no copy be deleted or emptied.
-  std::string marker_key_of(uint64_t sequence) const { return key_of(sequence) + "-old"; }
   Task<size_t> put(std::string key, Bytes content) const;
-  std::optional<uint64_t> sequence_of(std::string_view key) const;
   Task<uint64_t> highest_listed() const;
   Task<Survey> survey_after(uint64_t listed, OnLikely on_likely) const;
 

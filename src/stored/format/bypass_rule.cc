@@ -49,7 +49,8 @@ void hold_bypassers_beside(GroupState& state, const VolumeState& writer) {
 // it sent its last record.
 void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timestamp bypassed_at) {
   for (auto& [id, volume] : state.volumes) {
-    if (volume.splitter != reporter.splitter) continue;
+    // The splitter may have restarted in the bypass, and not attached this one yet.
+    if (volume.splitter != reporter.splitter && !volume.is_of(reporter.host)) continue;
     Timestamp earliest = volume.heard_before_silence(state.time) - kLongestUnchecked;
     // A move to another host counts as hearing it, so only its last write is known to come before.
     if (!volume.former_host.empty()) earliest = std::min(earliest, volume.written_at);
@@ -62,6 +63,16 @@ void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timesta
 bool is_overtaken(const GroupState& state, const Vouch& vouch) {
   return vouch.may_bypass_after &&
          *vouch.may_bypass_after < state.one_splitter_since.value_or(Timestamp::max());
+}
+
+void note_new_right(const GroupState& state, VolumeState& volume) {
+  std::optional<Timestamp> promised;
+  for (const auto& [id, other] : state.volumes) {
+    if (other.may_bypass && other.host == volume.host)  // Its next attachment may be on its way too.
+      promised = std::max(promised.value_or(Timestamp{}), promised_until(other));
+  }
+  volume.no_bypass_until =
+      std::max(volume.no_bypass_until.value_or(Timestamp{}), promised.value_or(state.time));
 }
 
 bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time) {
@@ -80,7 +91,8 @@ std::vector<Silence> silences(const GroupState& state) {
   for (const auto& [id, volume] : state.volumes) {
     Silence& silence = by_splitter[volume.splitter];
     silence.splitter = volume.splitter;
-    silence.since = std::max(silence.since, cut_at_step(state, volume, promised_until(volume)));
+    if (volume.may_bypass || volume.no_bypass_until)  // A new one has promised nothing.
+      silence.since = std::max(silence.since, cut_at_step(state, volume, promised_until(volume)));
     silence.written_at = std::max(silence.written_at, volume.written_at);
     if (volume.may_bypass && volume.phase != VolumePhase::kFirstCopy) silence.host = volume.awaited_host();
   }

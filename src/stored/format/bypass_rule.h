@@ -26,6 +26,10 @@ void hold_bypassers_from(GroupState& state, const VolumeState& reporter, Timesta
 // Whether the volume may have bypassed the log since it made this vouch, while others went on.
 bool is_overtaken(const GroupState& state, const Vouch& vouch);
 
+// Call it before a volume gains the right. No bypass has begun yet, unless another volume of its splitter has
+// the right already.
+void note_new_right(const GroupState& state, VolumeState& volume);
+
 // A bypass first waits for the log, so each check promises that none begins for that long. Returns whether
 // this one ends a silence that the store may know of.
 bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time);

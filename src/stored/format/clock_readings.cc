@@ -114,12 +114,19 @@ bool is_outvoted(Readings readings, std::span<const Duration> stepped, size_t in
 
 // The log was ahead only of its leader's clock: the other node's fitted it, and so does the next time on
 // which they agree. The earlier times then stand or fall by their own readings.
-bool is_slow_alone(Readings readings, size_t index) {
+//
+// Any clock fits once it has caught up. So the leader must have moved to the other's time, or been lost
+// first.
+bool is_slow_alone(Readings readings, size_t index, Timestamp caught_up) {
   const auto ahead = [](const ClockReading& reading) { return reading.time - reading.clock; };
+  const ClockReading& reading = readings[index];
   const Readings later = readings.subspan(index + 1);
   const auto agreed = std::ranges::find_if_not(later, is_disputed);
-  return readings[index].most + kTimeTolerance >= ahead(readings[index]) && agreed != later.end() &&
-         ahead(*agreed) <= kTimeTolerance && !decide_for(readings[index].outside, 0s, readings[index].most);
+  if (reading.most + kTimeTolerance < ahead(reading) || agreed == later.end() ||
+      ahead(*agreed) > kTimeTolerance || decide_for(reading.outside, 0s, reading.most))
+    return false;
+  if (agreed->life != reading.life) return agreed->after <= caught_up;
+  return is_near(agreed->stepped + agreed->lost - reading.stepped - reading.lost, reading.most, reading.most);
 }
 
 // The times that `readings` refuse on account of the first `count` of them.
@@ -150,7 +157,7 @@ std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> u
     Timestamp shown = caught_up;
     if (next != nullptr && next->life == reading.life)
       shown = std::min(shown, next->clock - (next->stepped - reading.stepped) - (next->lost - reading.lost));
-    if (!is_wrong && !is_slow_alone(readings, i)) refuse(reading.clock, shown);
+    if (!is_wrong && !is_slow_alone(readings, i, caught_up)) refuse(reading.clock, shown);
   }
   return unplaced;
 }

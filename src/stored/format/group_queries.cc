@@ -88,11 +88,20 @@ std::vector<Outage> GroupState::gaps_and_withheld() const {
 }
 
 void GroupState::judge_only(std::span<const std::string> names) {
-  // Another splitter's bypass would tear the group, but takes nothing from these volumes.
+  // Another splitter's bypass would tear the group, but takes nothing from these volumes. Nor do its writes
+  // that only a silent copy may have.
   const bool has_any =
       std::ranges::any_of(names, [&](const std::string& name) { return find_volume(name).has_value(); });
   for (auto& [id, volume] : volumes) {
-    if (has_any && std::ranges::count(names, volume.name) == 0 && volume.may_bypass && volume.vouched_until) {
+    if (!has_any || std::ranges::count(names, volume.name) > 0) continue;
+    if (volume.phase == VolumePhase::kFirstCopy) {  // It can open no gap, whatever its host may yet say.
+      volume.end_doubt();
+      volume.may_start_alone = false;
+      volume.vouched_until.reset();
+      volume.rechecked_since.reset();
+    }
+    if (volume.awaits_copies) volume.end_doubt();
+    if (volume.may_bypass && volume.vouched_until) {
       volume.may_bypass = false;
       volume.vouched_until.reset();
     }

@@ -13,6 +13,7 @@ struct PresentDisk {
   Position origin;                  // The point that it began from, if that is known.
   bool is_written = false;          // By a client, since then.
   std::optional<Divergence> wrong;  // The first finding that it did not hold what history says.
+  std::string first_host;           // If it has been moved. The pin of its fill is named after that host.
 };
 
 }  // namespace varve

@@ -217,11 +217,12 @@ struct Lapse {
   std::optional<Timestamp> bypassed_at;
 
   // For a disk that is served on the word of `protect --from`: see host/splitter/origin_disk.h.
-  bool is_unchecked = false;    // Moments from here on are unproven until the check ends.
-  bool fails_check = false;     // It begins where that check did.
-  uint64_t unfilled_disk = 0;   // As Checked's `whole_disk`, of one that is being filled.
-  Position origin;              // In its first lapse: the point of this volume that it is to hold.
-  bool abandons_check = false;  // Part of it can never be compared, so the moments so far stay unproven.
+  bool is_unchecked = false;       // Moments from here on are unproven until the check ends.
+  bool fails_check = false;        // It begins where that check did.
+  uint64_t unfilled_disk = 0;      // As Checked's `whole_disk`, of one that is being filled.
+  Position origin;                 // In its first lapse: the point of this volume that it is to hold.
+  bool abandons_check = false;     // Part of it can never be compared, so the moments so far stay unproven.
+  bool checked_each_read = false;  // With `fails_check`: the moments that were exact stay so.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -1,10 +1,9 @@
 #include "stored/pack/gather.h"
 
-#include <cstring>
 #include <ranges>
 
 #include "base/runtime/offload.h"
-#include "stored/fold/fold.h"
+#include "stored/pack/read_parts.h"
 
 namespace varve {
 namespace {
@@ -19,49 +18,6 @@ constexpr size_t kMostLookedUp = 16;
 constexpr size_t kContentInRound = 32 * kMiB;
 constexpr size_t kContentInJob = 256 * kKiB;
 constexpr size_t kParallelJobs = 16;
-
-// Fills in what this frame holds, and lists under each base and fold what is left for it.
-void resolve(const FrameEntry& entry, FrameView frame, const Fragment& wanted,
-             std::vector<std::vector<Fragment>>& by_base, Gather::FoldedFragments& by_fold) {
-  if (wanted.depth > kMaxDepth || wanted.copies > kMaxCopies) {
-    throw PackError(entry.content.pack, "a chain of copies is too long");
-  }
-  frame.for_each_step(wanted.offset, wanted.length, [&](const Step& step) {
-    Fragment part{wanted.out + (step.start - wanted.offset), step.from, step.length, wanted.depth,
-                  static_cast<uint8_t>(wanted.copies + 1)};
-    if (step.source == Step::kLiteral) {
-      std::memcpy(part.out, &frame.literals[step.from], step.length);
-    } else if (step.source == Step::kZeros) {
-      std::memset(part.out, 0, step.length);
-    } else if (step.source == Step::kSelf) {
-      resolve(entry, frame, part, by_base, by_fold);
-    } else if (step.source == Step::kFolded) {
-      if (wanted.copies > 0 || wanted.is_in_fold)
-        throw PackError(entry.content.pack, "something copies from a fold");
-      const Fold& fold = frame.fold_of(step);
-      part.offset -= fold.from;
-      by_fold[fold].push_back(part);
-    } else {
-      ++part.depth;
-      by_base[step.source - Step::kFirstBase].push_back(part);
-    }
-    return true;
-  });
-}
-
-// The folds' contents lie end to end.
-void refold_into(PackId pack, auto first, auto last, const uint8_t* content) try {
-  fold::Predictors predictors;
-  for (const auto& [fold, fragments] : std::ranges::subrange(first, last)) {
-    const fold::Output bytes =
-        refold({content, fold.content_length}, fold.text_length, fold.length, predictors);
-    for (const Fragment& fragment : fragments)
-      std::memcpy(fragment.out, &bytes[fragment.offset], fragment.length);
-    content += fold.content_length;
-  }
-} catch (const Error& error) {
-  throw PackError(pack, error.what());
-}
 
 }  // namespace
 
@@ -172,7 +128,12 @@ Task<> Gather::refold(PackRange frame, FoldedFragments wanted) {
     co_await gather.finish();
     co_await parallel_for(jobs.size() - 1, kParallelJobs, [&](size_t job) {
       return offload(Pool::kCompute, [&, job] {
-        refold_into(frame.pack, jobs[job].first, jobs[job + 1].first, jobs[job].second);
+        try {
+          refold_into(frame.pack, jobs[job].first, jobs[job + 1].first, jobs[job].second);
+        } catch (const PackError&) {
+          // No checksum covers a fold's content, so this is how wrong bytes from a base show.
+          throw WrongPiece(frame.pack, "a fold's text does not fit its hints");
+        }
       });
     });
   } catch (...) {
@@ -212,8 +173,12 @@ Task<> Gather::copy_out(const FrameEntry& entry, FrameView frame, Fragments want
   Fragments by_base(entry.bases.size());
   FoldedFragments by_fold;
   co_await offload(Pool::kCompute, [&] {
+    const auto on_base = [&](const Step& step, const Fragment& part) {
+      by_base[step.source - Step::kFirstBase].push_back(part);
+    };
     for (const std::vector<Fragment>& some : std::exchange(wanted, {})) {
-      for (const Fragment& fragment : some) resolve(entry, frame, fragment, by_base, by_fold);
+      for (const Fragment& fragment : some)
+        resolve_steps(entry.content.pack, frame, fragment, on_base, by_fold);
     }
   });
   for (size_t base = 0; base < by_base.size(); ++base) add(entry.bases[base], std::move(by_base[base]));

@@ -5,22 +5,13 @@
 
 #include "base/runtime/scope.h"
 #include "stored/pack/frame_source.h"
+#include "stored/pack/resolve.h"
 
 namespace varve {
 
 class Gather {
  public:
-  struct Fragment {
-    uint8_t* out = nullptr;
-    uint32_t offset = 0;  // In its frame.
-    uint32_t length = 0;
-    uint8_t depth = 0;
-    uint8_t copies = 0;
-    bool is_in_fold = false;
-  };
-
-  // By fold, with offsets in its bytes.
-  using FoldedFragments = std::map<Fold, std::vector<Fragment>>;
+  using Fragment = FrameFragment;
 
   Gather(FrameSource& frames, Fetching how) : frames_(frames), how_(how) {}
 

@@ -17,6 +17,7 @@ constexpr std::string_view kMagicWithSums =
     "VPK2";  // A reader of the first would misplace what follows them.
 constexpr size_t kTrailerSize = 4 + kMagic.size();
 constexpr size_t kMaxDirectorySize = 256 * kMiB;
+constexpr Duration kPatienceWithVersion0 = 4s;
 
 using Hooks = std::vector<std::vector<uint64_t>>;
 
@@ -77,11 +78,21 @@ class VersionSearch {
       const auto tail = co_await tail_of(version, length);
       if (tail && (!found || found->first < version)) found.emplace(version, *tail);
     };
-    co_await ask(0);
-    for (int round = 0; round < 2 && !found; ++round) {
-      co_await parallel_for(kMaxPackVersion, kMaxPackVersion,
-                            [&](size_t index) { return ask(static_cast<uint32_t>(index + 1)); });
-    }
+    const auto ask_higher = [&] {
+      return parallel_for(kMaxPackVersion, kMaxPackVersion,
+                          [&](size_t index) { return ask(static_cast<uint32_t>(index + 1)); });
+    };
+    // It takes long to prove that the store refuses version 0, and the pack may have been healed since.
+    const auto overtake = [&]() -> Task<> {
+      co_await sleep_for(kPatienceWithVersion0);
+      try {
+        if (co_await store_.get(hollow_note_key(pack_), urgency_)) co_await ask_higher();
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): version 0 is still being asked for.
+      }
+      if (!found) co_await Promise<>().get();
+    };
+    co_await race(ask(0), overtake());
+    for (int round = 0; round < 2 && !found; ++round) co_await ask_higher();
     if (!found && refusal_) std::rethrow_exception(refusal_);
     if (!found) throw PackError(pack_, "it is missing from the store");
     given_.set(found->first);
@@ -234,15 +245,18 @@ PackTail open_whole(const Key& key, PackId pack, Bytes object) {
   return whole;
 }
 
+void verify_all_but_frames(const Key& key, PackId pack, const PackTail& whole) {
+  open_hooks(key, pack, whole.find(whole.directory.hooks).value());
+  open_block_sums(key, pack, whole.find(whole.directory.block_sums).value());
+}
+
 Task<> verify_pack(Key key, PackId pack, Bytes object) {
   const PackTail whole = open_whole(key, pack, std::move(object));
   const PackDirectory& directory = whole.directory;
-  const auto part = [&](Range range) { return whole.bytes.slice(range.offset, range.length); };
-  open_hooks(key, pack, part(directory.hooks));
-  open_block_sums(key, pack, part(directory.block_sums));
+  verify_all_but_frames(key, pack, whole);
   co_await parallel_for(directory.frames.size(), 4, [&](size_t index) {
     const FrameEntry& entry = directory.frames[index];
-    return offload(Pool::kCompute, [&] { open_frame(key, entry, part(entry.stored)); });
+    return offload(Pool::kCompute, [&] { open_frame(key, entry, whole.find(entry.stored).value()); });
   });
 }
 

@@ -28,6 +28,10 @@ inline std::string pack_key(PackId pack, uint32_t version) {
   return version == 0 ? pack_key(pack) : fmt::format("{}.{}", pack_key(pack), version);
 }
 
+// An empty object, stored before any later version. It tells a cluster that adopts the bucket, and so lacks
+// the condemned list, not to lean on the pack.
+inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{}", pack); }
+
 struct SealedFrame {
   PackRange content;
   std::vector<PackRange> bases;
@@ -55,6 +59,7 @@ struct PackTail {
 };
 
 PackTail open_whole(const Key& key, PackId pack, Bytes object);
+void verify_all_but_frames(const Key& key, PackId pack, const PackTail& whole);
 
 // Runs a read of one of the pack's versions, and turns the store's refusal into PackRefused.
 Task<std::optional<Bytes>> of_pack(PackId pack, Task<std::optional<Bytes>> get);

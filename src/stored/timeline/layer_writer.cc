@@ -2,12 +2,26 @@
 
 #include <algorithm>
 
+#include "base/util/mistakes.h"
 #include "stored/timeline/objects.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kObjectSize = 8 * kMiB;
+
+// Thinning will drop the segments that these came from.
+Bytes checked_leaf(std::span<const Extent> extents) try {
+  const auto is_same = [](const Extent& read, const Extent& made) {
+    return made.is_zeros() ? read.is_zeros() && read.range() == made.range() : read == made;
+  };
+  Bytes leaf = encode_leaf(extents);
+  if (!std::ranges::equal(decode_block(leaf, 0).extents, extents, is_same))
+    throw Error(ErrorCode::kDamaged, "it differs");
+  return leaf;
+} catch (const Error& error) {
+  throw report_mistake(fmt::format("a new leaf of a checkpoint does not read back: {}", error.what()));
+}
 
 }  // namespace
 
@@ -47,7 +61,7 @@ Task<> LayerWriter::write_leaves(bool all) {
   std::vector<SpotRange> ranges;
   for (size_t index = 0; index * block_entries_ < count; ++index)
     ranges.push_back({leaf(index).front().first(), leaf(index).back().limit()});
-  co_await write_blocks(0, std::move(ranges), [&](size_t index) { return encode_leaf(leaf(index)); });
+  co_await write_blocks(0, std::move(ranges), [&](size_t index) { return checked_leaf(leaf(index)); });
   unwritten_.erase(unwritten_.begin(), unwritten_.begin() + static_cast<ptrdiff_t>(count));
   extents_ += count;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/runtime/scope.h"
+#include "base/util/mistakes.h"
 #include "clients/s3/object_refused.h"
 #include "stored/timeline/segment.h"
 
@@ -20,6 +21,15 @@ struct Envelope {
 
 std::string place_of(ObjectId object, uint32_t offset) {
   return fmt::format("{}@{}", timeline_key(object), offset);
+}
+
+size_t count_within(const Span& span, const Mark& mark) {
+  return static_cast<size_t>(std::ranges::count_if(
+      span.segments, [&](const SegmentRef& segment) { return mark.includes(segment.last); }));
+}
+
+Changes open_segment(const Key& key, ObjectId id, const Bytes& object) {
+  return unpack_segment(decode<Segment>(open_block(key, id, 0, object)));
 }
 
 }  // namespace
@@ -51,10 +61,19 @@ Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range) {
 }
 
 Task<SegmentRef> put_segment(Bucket bucket, ObjectId id, const Changes& changes) {
-  SegmentRef ref{.id = id, .last = changes.list.back().mark, .weight = changes.weight()};
+  SegmentRef ref{.id = id,
+                 .last = changes.list.back().mark,
+                 .weight = changes.weight(),
+                 .first = changes.list.front().mark};
   Chain sealed{co_await offload(Pool::kCompute, [&] {
     for (const Change& change : changes.list) ref.volumes |= volume_bit(change.volume);
-    return seal_block(bucket.key, id, 0, encode(pack_segment(changes)), false);
+    Bytes object = seal_block(bucket.key, id, 0, encode(pack_segment(changes)), false);
+    try {
+      if (open_segment(bucket.key, id, object) != changes) throw Error(ErrorCode::kDamaged, "it differs");
+    } catch (const Error& error) {
+      throw report_mistake(fmt::format("a new segment does not read back: {}", error.what()));
+    }
+    return object;
   })};
   co_await bucket.store.put(timeline_key(id), std::move(sealed), Urgency::kMetadata);
   co_return ref;
@@ -73,23 +92,23 @@ Task<> for_each_segment(Bucket bucket, std::span<const SegmentRef> segments,
       sealed[i] = co_await get_object(bucket, segments[i].id);
     });
     for (size_t i = 0; i < sealed.size(); ++i) {
-      co_await offload(Pool::kCompute, [&] {
-        use(unpack_segment(decode<Segment>(open_block(bucket.key, segments[i].id, 0, sealed[i]))));
-      });
+      co_await offload(Pool::kCompute, [&] { use(open_segment(bucket.key, segments[i].id, sealed[i])); });
     }
     segments = segments.subspan(sealed.size());
   }
 }
 
-std::span<const SegmentRef> segments_between(const Span& span, const Mark& after, const Mark& until) {
-  const auto count_within = [&](const Mark& mark) {
-    return static_cast<size_t>(std::ranges::count_if(
-        span.segments, [&](const SegmentRef& segment) { return mark.includes(segment.last); }));
-  };
-  const size_t first = count_within(after);
-  size_t end = count_within(until);
+size_t count_segments_to_reach(const Span& span, const Mark& until) {
+  const size_t end = count_within(span, until);
   const Mark& reached = end == 0 ? span.base.mark : span.segments[end - 1].last;
-  if (end < span.segments.size() && reached.time < until.time && reached.position < until.position) ++end;
+  const bool is_short = reached.time < until.time && reached.position < until.position;
+  return is_short && end < span.segments.size() ? end + 1 : end;
+}
+
+std::span<const SegmentRef> segments_between(const Span& span, const Mark& after, const Mark& until) {
+  const size_t first = count_within(span, after);
+  size_t end = count_segments_to_reach(span, until);
+  if (end > 0 && !until.includes(span.segments[end - 1].first)) --end;
   return std::span(span.segments).subspan(std::min(first, end), end - std::min(first, end));
 }
 

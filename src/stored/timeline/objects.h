@@ -37,6 +37,10 @@ Task<SegmentRef> put_segment(Bucket bucket, ObjectId id, const Changes& changes)
 Task<> for_each_segment(Bucket bucket, std::span<const SegmentRef> segments,
                         std::function<void(const Changes&)> use);
 
+// How many of its first segments a closed span must list to show that it holds `until`. The last of them may
+// begin later, and is then not read.
+size_t count_segments_to_reach(const Span& span, const Mark& until);
+
 // The segments of a span that have changes which `until` includes and `after` does not.
 std::span<const SegmentRef> segments_between(const Span& span, const Mark& after, const Mark& until);
 

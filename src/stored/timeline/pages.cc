@@ -27,7 +27,7 @@ bool thin_spans(std::vector<Span>& spans, const Retention& keep) {
   for (Span& span : spans) {
     if (span.end.time <= keep.all_since && !is_read_to_its_end(span, keep)) {
       const auto points = points_in(span, keep);
-      const size_t needed = points.empty() ? 0 : segments_between(span, kLogStart, {points.back()}).size();
+      const size_t needed = points.empty() ? 0 : count_segments_to_reach(span, {points.back()});
       changed = changed || points.empty() || needed < span.segments.size();
       if (points.empty()) continue;
       span.segments.resize(needed);

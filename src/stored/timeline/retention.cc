@@ -134,6 +134,9 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   for (const auto& [id, volume] : state.volumes) {
     keep_newest_until(volume.settled_until(state.time));
     keep_newest_until(volume.clean_at);  // Its primary may turn out to have been changed since.
+    // Its siblings' later promises count for it only while they have the same splitter.
+    if (volume.may_bypass && volume.no_bypass_until)
+      keep_newest_until(std::min(*volume.no_bypass_until, state.time));
     if (volume.doubt != Doubt::kNone) keep_newest_until(volume.doubted_since);
     if (volume.rechecked_since) keep_newest_until(*volume.rechecked_since);
     if (volume.unchecked_since) keep_newest_until(*volume.unchecked_since);

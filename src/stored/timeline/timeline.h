@@ -66,9 +66,10 @@ struct Checkpoint {
 
 struct SegmentRef {
   ObjectId id;
-  Mark last;             // Its last change.
-  uint64_t weight = 0;   // Its changes and pieces.
-  uint64_t volumes = 0;  // The volume_bit() of each that it changes.
+  Mark last;                // Its last change.
+  uint64_t weight = 0;      // Its changes and pieces.
+  uint64_t volumes = 0;     // The volume_bit() of each that it changes.
+  Mark first = kBeforeLog;  // Its first change. Releases up to 0.4.0 do not say.
 };
 
 inline uint64_t volume_bit(VolumeId volume) { return uint64_t{1} << (volume.value - 1) % 64; }

@@ -96,7 +96,8 @@ class SpanWalk {
     const Salvage salvage =
         co_await Salvage::examine(walk_.cache, span_, volumes.empty() ? VolumeId{} : volumes.rbegin()->first);
     const size_t sound = salvage.segments_before_loss();
-    const Timestamp sound_until = (sound == 0 ? span_.base.mark : span_.segments[sound - 1].last).time;
+    Timestamp sound_until = (sound == 0 ? span_.base.mark : span_.segments[sound - 1].last).time;
+    if (sound < span_.segments.size()) sound_until = std::max(sound_until, span_.segments[sound].first.time);
     harm_ = {sound < span_.segments.size(), salvage.damaged_layers(), salvage.lost()};
     LostObjects segments;
     for (const SegmentRef& segment : span_.segments) segments.insert(harm_.in_layers.extract(segment.id));

@@ -2,12 +2,45 @@
 
 #include <algorithm>
 
+#include "base/util/mistakes.h"
 #include "stored/timeline/checkpointer.h"
 #include "stored/timeline/fallbacks.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/pages.h"
 
 namespace varve {
+namespace {
+
+bool is_write_or_zero(const Change& change) {
+  return change.kind == Change::Kind::kWrite || change.kind == Change::Kind::kZero;
+}
+
+// Whether its writes and zeros are just those of `records`, each at its place and moment, with its own
+// pieces.
+bool has_content_of(const Changes& changes, std::span<const Record> records,
+                    std::span<const Recipe> recipes) {
+  auto change = changes.list.begin();
+  std::span<const Piece> pieces = changes.pieces;
+  auto recipe = recipes.begin();
+  for (const Record& record : records) {
+    if (record.kind != RecordKind::kWrite && record.kind != RecordKind::kZero) continue;
+    change = std::find_if(change, changes.list.end(), is_write_or_zero);
+    if (change == changes.list.end() || change->mark != Mark{record.time, record.position} ||
+        change->range() != range_of(record.volume, record.offset, record.offset + record.length) ||
+        (change->kind == Change::Kind::kWrite) != (record.kind == RecordKind::kWrite))
+      return false;
+    const auto is_same = [](const Piece& stored, const Piece& made) {
+      return made.is_zeros() ? stored == Piece{.length = made.length} : stored == made;
+    };
+    if (record.kind == RecordKind::kWrite &&
+        !std::ranges::equal(pieces.first(change->pieces), *recipe++, is_same))
+      return false;
+    pieces = pieces.subspan(change++->pieces);
+  }
+  return std::none_of(change, changes.list.end(), is_write_or_zero);
+}
+
+}  // namespace
 
 Record slim(Record record) {
   static constexpr std::string_view kOneByte = "r";
@@ -48,6 +81,8 @@ Task<Timeline> TimelineWriter::extend(Timeline timeline, const GroupState& befor
       invariant(!is_write || writes < recipes.size(), "every write has a recipe");
       found.add(state, record, is_write ? recipes[writes++] : std::span<const Piece>());
     }
+    if (!has_content_of(found, records, recipes))
+      throw report_mistake("a new segment differs from its records");
     return found;
   });
   if (!changes.list.empty())

@@ -1,12 +1,14 @@
 """The bucket is emptied while saved writes wait in the journals. `adopt` starts over, and throws those away,
-though a standby has all that came before them. Here the journals even have every byte of a pinned bookmark.
+though a standby has all that came before them. Here the journals even have every byte of a moment, which
+no bookmark names.
 
-Right: that bookmark restores. CONTROL=1 leaves the bucket alone.
+Right: that moment restores. CONTROL=1 leaves the bucket alone.
 """
 
 import os
 import shutil
 import time
+from datetime import UTC, datetime
 
 from case_lab import Lab, MiB, main
 
@@ -19,7 +21,7 @@ def scenario():
         lab.varve("wait", "g", "--protected", "--shipped")
         lab.kill("store")
         lab.write("h", "g/v", 0, saved := os.urandom(MiB))
-        lab.varve("bookmark", "create", "g", "kept", "--pin")
+        moment = datetime.now(UTC).isoformat()
         lab.write("h", "g/v", 0, os.urandom(MiB))
         if os.environ.get("CONTROL"):
             lab.start("store")
@@ -30,5 +32,5 @@ def scenario():
                 time.sleep(0.5)
             lab.varve("adopt", "--yes")
         lab.varve("wait", "g", "--protected", "--shipped", "--timeout", "120s")
-        code, images = lab.restore("g@kept")
-        return images != {"v": saved}, f"a bookmark of unshipped, saved writes exits with {code}"
+        code, images = lab.restore(f"g@{moment}")
+        return images != {"v": saved}, f"a moment of unshipped, saved writes exits with {code}"

@@ -36,7 +36,7 @@ TEST(Allotment, StoredVersionsShareAKeyUntilTheirPacksAreDeleted) {
         const PackId kept{1, 7};
         doomed.remove(kept);
         co_await drop_allotments(*kv, doomed);
-        EXPECT_EQ(co_await allot_to_healing(*kv, kept, 0), 4U);
+        EXPECT_EQ((co_await allot_to_healing(*kv, kept, 0)).value().version, 4U);
         doomed.add(kept);
         co_await drop_allotments(*kv, doomed);
         EXPECT_TRUE((co_await kv->list("collection/")).entries.empty());

@@ -271,7 +271,9 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
     const LogStatus log = co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience);
     co_await site.admin.call_leader("late", MoveLogRequest{.copies = log.copies}, kPatience);
     const auto etcd = site.kv.attach();
-    for (const auto& [key, content] : co_await added_by(site.fill("g", 1), store, "packs/")) {
+    const auto packs = co_await added_by(site.fill("g", 1), store, "packs/");
+    co_await write_delta(site);  // So the node has found it sound, and leans on it without asking again.
+    for (const auto& [key, content] : packs) {
       store.objects()[key] = Bytes(std::string(content.size(), 'x'));  // Nothing leans on one that is gone.
       // So the journals cannot cure it.
       co_await skip_version(*etcd, parse_pack_key(key).value(), kMaxPackVersion);

@@ -22,6 +22,30 @@ Task<> thin_and_collect(Site& site) {
   }
 }
 
+TEST(LostSegment, SpoilsNoneOfTheIdleTimeBeforeIt) {
+  for (const int commits : {0, 1, 2, 3}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(commits);
+      co_await site.create("g", kShort);
+      co_await site.fill("g", 1);
+      co_await commit_some(site, commits);
+      co_await sleep_for(3s);
+      KnownPoint idle = co_await site.point("g");
+      const CreateBookmarkRequest request{.name = "b", .pinned = true};
+      idle.time = (co_await site.admin.call_leader("g", request, kPatience)).time;
+      co_await commit_some(site, 1);
+      const Timeline timeline = co_await timeline_of(site);
+      store.objects().erase(timeline_key(timeline.open.segments.at(timeline.open.segments.size() - 1).id));
+      co_await site.expect_exact(idle);
+      EXPECT_GT((co_await site.check()).damage.at(0).spoils.at(0).from, idle.time);
+      for (uint64_t seed = 2; seed < 6; ++seed) co_await site.fill("g", seed);
+      co_await site.check();
+      co_await thin_and_collect(site);
+      co_await site.expect_exact(idle);
+    });
+  }
+}
+
 TEST(LostSegment, APointFromAfterTheCheckpointIsWholeOnceItIsBackAndCostsNothingOnceItHasExpired) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);

@@ -126,7 +126,9 @@ TEST(Ownership, ASecondClusterChangesNothingWithTheSameKeyOrAnother) {
       co_await sleep_for(1s);
       const auto before = store.objects();
       Site second(world, store, key);
+      store.faults().down = true;  // Otherwise no group is made.
       co_await second.create("g");
+      store.faults().down = false;
       co_await second.write("g", 0, "x");
       co_await sleep_for(1min);
       EXPECT_NE((co_await second.status("g")).trouble.find("another cluster"), std::string::npos);

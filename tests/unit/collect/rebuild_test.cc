@@ -1,9 +1,11 @@
 // Packs that are stored again from the journals.
 #include <zstd.h>
 
+#include "node/collect/versions.h"
 #include "stored/timeline/objects.h"
 #include "unit/collect/flapping_disk.h"
 #include "unit/collect/packs.h"
+#include "unit/lock/locked_bucket.h"
 
 namespace varve::rig {
 namespace {
@@ -55,6 +57,214 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
       EXPECT_TRUE((co_await site.check()).damage.empty());
     });
   }
+}
+
+Task<> rot_in_journals(Site& site, std::string content) {
+  for (auto& [name, machine] : site.machines) {
+    for (const std::string& file_name : co_await machine.journal.list()) {
+      const auto file = co_await machine.journal.open(file_name);
+      const size_t at = (co_await file->read(0, file->size())).text().find(content);
+      if (at != std::string_view::npos)
+        co_await file->write_synced(at, {Bytes(std::string(content.size(), 'x'))});
+    }
+  }
+}
+
+TEST(Rebuild, APackThatCopiesTextAndCannotBeRebuiltBarsNothingAndIsNamed) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.write("g", 128 * kKiB, compressed_log(0));
+    const KnownPoint early = co_await site.point("g");
+    const Objects first = co_await added_by(site.ship("g"), store, "packs/");
+    co_await site.write("g", 256 * kKiB, compressed_log(100));
+    const KnownPoint late = co_await site.point("g");
+    const Objects second = co_await added_by(site.ship("g"), store, "packs/");
+    co_await rot_in_journals(site, compressed_log(100).substr(1000, 64));
+    take_away(store, first);
+    co_await site.check();
+    co_await site.expect_exact(early);
+    EXPECT_EQ(co_await failure_of(site.expect_exact(late)), ErrorCode::kDamaged);
+    const Damage damage = (co_await site.check()).damage.at(0);
+    EXPECT_EQ(damage.key, second.begin()->first);
+    const CheckReport quick = co_await await_job(site.admin, CheckRequest{}, kPatience);
+    EXPECT_LE(quick.damage.at(0).spoils.at(0).from, late.time);
+
+    store.objects().insert(*first.begin());
+    co_await site.collect();
+    co_await site.expect_exact(late);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
+}
+
+// Readers take the first version before all others, but of the later ones they take the highest.
+TEST(Rebuild, AHollowedPackThatComesBackServesTheTextThatItsRebuiltVersionLacks) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    for (const uint64_t seed : {1, 3, 4, 5}) co_await site.write("g", 0, noise(128 * kKiB, seed));
+    co_await site.write("g", 128 * kKiB, compressed_log(0));
+    const std::string key = (co_await added_by(site.ship("g"), store, "packs/")).begin()->first;
+    co_await site.write("g", 0, noise(128 * kKiB, 2));
+    co_await site.write("g", 256 * kKiB, compressed_log(100));
+    co_await site.ship("g");
+    co_await sleep_for(3s);
+    co_await site.ship("g");
+    for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+    co_await rot_in_journals(site, compressed_log(100).substr(1000, 64));
+    const Objects hollowed = {{key + ".1", store.objects().at(key + ".1")}};
+    take_away(store, hollowed);
+    co_await site.check();
+    EXPECT_TRUE(store.objects().contains(key + ".2"));
+
+    store.objects().insert(*hollowed.begin());
+    co_await site.expect_exact(co_await site.ship("g"));
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
+}
+
+// The third pack copies text from the second, which has it from the first. No point names the first.
+TEST(Rebuild, TheBasesOfAVersionThatMayComeBackAreKept) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.write("g", 0, compressed_log(0, 2000));
+    const Objects first = co_await added_by(site.ship("g"), store, "packs/");
+    co_await site.write("g", 0, compressed_log(0));
+    const Objects second = co_await added_by(site.ship("g"), store, "packs/");
+    co_await site.write("g", 256 * kKiB, compressed_log(100));
+    co_await site.ship("g");
+    co_await sleep_for(3s);
+    co_await site.ship("g");
+    co_await rot_in_journals(site, compressed_log(100).substr(1000, 64));
+    co_await site.restart_each();  // So no node has it among its recent uploads.
+    take_away(store, second);
+    co_await site.check();
+    EXPECT_TRUE(store.objects().contains(second.begin()->first + ".1"));
+    for (int round = 0; round < 3; ++round) co_await site.collect();
+
+    store.objects().insert(*second.begin());
+    co_await site.expect_exact(co_await site.ship("g"));
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    for (int round = 0; round < 3; ++round) EXPECT_TRUE((co_await site.collect()).problems.empty());
+    co_await site.expect_exact(co_await site.ship("g"));
+
+    for (const uint64_t at : {uint64_t{0}, 256 * kKiB}) co_await site.write("g", at, noise(128 * kKiB, at));
+    co_await site.ship("g");
+    co_await sleep_for(3s);
+    co_await site.ship("g");
+    for (int round = 0; round < 3; ++round) co_await site.collect();
+    EXPECT_EQ(bytes_under(store, first.begin()->first), 0U) << "nothing needs it any more";
+  });
+}
+
+// Each copies text from the one before. The present needs the last, and a fourth that copies its text and
+// cannot be rebuilt. The last is lost as version 1, so marking will go by its rebuilt version.
+Task<std::vector<Objects>> lose_and_rebuild_last_of_three(Site& site, sim::SimStore& store) {
+  co_await site.create("g", kShort);
+  std::vector<Objects> packs;
+  for (const size_t end : {2000, 3000, 4000}) {
+    co_await site.write("g", 0, compressed_log(0, end));
+    packs.push_back(co_await added_by(site.ship("g"), store, "packs/"));
+  }
+  co_await site.write("g", 256 * kKiB, compressed_log(3100));
+  co_await site.ship("g");
+  co_await sleep_for(3s);
+  co_await site.ship("g");
+  co_await rot_in_journals(site, compressed_log(3100).substr(1000, 64));
+  co_await site.restart_each();
+  take_away(store, packs[2]);
+  const PackId last = parse_pack_key(packs[2].begin()->first).value();
+  const auto etcd = site.kv.attach();
+  co_await skip_version(*etcd, last, 1);
+  packs[2] = {{pack_key(last, 1), packs[2].begin()->second}};
+  co_await site.check();
+  EXPECT_TRUE(store.objects().contains(pack_key(last, 2)));
+  for (int round = 0; round < 3; ++round) co_await site.collect();
+  co_return packs;
+}
+
+TEST(Rebuild, TheBasesOfAnAbsentBaseOfAVersionThatCameBackAreKept) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const std::vector<Objects> packs = co_await lose_and_rebuild_last_of_three(site, store);
+    take_away(store, packs[1]);
+    store.objects().insert(*packs[2].begin());
+    for (int round = 0; round < 3; ++round) co_await site.collect();
+    store.objects().insert(*packs[1].begin());
+    EXPECT_TRUE(store.objects().contains(packs[0].begin()->first));
+    co_await site.expect_exact(co_await site.ship("g"));
+    EXPECT_TRUE((co_await site.collect()).problems.empty());
+  });
+}
+
+TEST(Rebuild, AnAdopterKeepsTheBasesOfAVersionThatMayComeBackAndThenThatVersion) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const std::vector<Objects> packs = co_await lose_and_rebuild_last_of_three(site, store);
+    KnownPoint point = co_await site.ship("g");
+    const CreateBookmarkRequest pin{.name = "b", .pinned = true};
+    point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
+    co_await site.ship("g");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    Site adopter(world, store);
+    co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+    for (int round = 0; round < 3; ++round) co_await adopter.collect();
+    store.objects().insert(*packs[2].begin());
+    for (int round = 0; round < 3; ++round) co_await adopter.collect();
+    co_await adopter.expect_exact(point);
+  });
+}
+
+TEST(Rebuild, AVersionThatCameBackStaysLockedAndSoDoItsBases) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    const std::vector<Objects> packs = co_await lose_and_rebuild_last_of_three(site, store);
+    store.objects().insert(*packs[2].begin());
+    for (int round = 0; round < 3; ++round) co_await site.collect();
+
+    constexpr Duration kPeriod = 4min;
+    LockedBucket locks(kPeriod);
+    for (const auto& [key, content] : store.objects()) locks.put(key, std::string(content.text()));
+    for (const Objects& pack : packs) co_await locks.hide({pack.begin()->first});  // As a thief would.
+    Site::Machine machine(world, "locker");
+    const auto links = site.network.attach({Role::kNode, "locker"});
+    const auto etcd = site.kv.attach("locker");
+    const auto bucket = store.attach("locker");
+    const auto node = co_await Node::start({.self = {"locker", "locker:1"},
+                                            .network = *links,
+                                            .kv = *etcd,
+                                            .bucket = {*bucket, site.key},
+                                            .journal_disk = machine.journal,
+                                            .index_disk = machine.index,
+                                            .journal_size = 16 * kMiB,
+                                            .index_memory = kMiB,
+                                            .ship = {.cache_size = 8 * kMiB},
+                                            .collect = {.automatic = false, .versions = &locks}});
+    co_await sleep_for(2 * kPeriod);
+    for (const Objects& pack : packs)
+      EXPECT_GT(locks.keys.at(pack.begin()->first).back().locked_until, locks.time());
+  });
+}
+
+TEST(Rebuild, APartlyRottenPackIsRebuiltThoughOneThatCopiesItsTextCannotBe) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.write("g", 128 * kKiB, compressed_log(0));
+    const KnownPoint early = co_await site.point("g");
+    const Objects first = co_await added_by(site.ship("g"), store, "packs/");
+    const std::string& key = first.begin()->first;
+    co_await site.write("g", 256 * kKiB, compressed_log(100));
+    const KnownPoint late = co_await site.point("g");
+    co_await site.ship("g");
+    co_await rot_in_journals(site, compressed_log(100).substr(1000, 64));
+    store.damage(key, 100);
+    for (int round = 0; round < 3; ++round) {
+      EXPECT_FALSE((co_await site.check()).damage.empty());
+      co_await site.collect();
+      co_await site.expect_exact(early);
+    }
+    EXPECT_EQ(co_await failure_of(site.expect_exact(late)), ErrorCode::kDamaged);
+    EXPECT_FALSE(store.objects().contains(key + ".2")) << "once is enough";
+
+    store.objects().at(key) = first.begin()->second;  // It has stayed, for the text that it may still have.
+    co_await site.expect_exact(late);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
 }
 
 TEST(Rebuild, IsTriedAgainOnceTheNodesWithThoseWritesAreBack) {

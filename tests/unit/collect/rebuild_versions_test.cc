@@ -198,6 +198,32 @@ TEST(RebuildVersions, HealingStoresTheLastAgainAndAnEarlierUploadOfItMayLandLate
   });
 }
 
+// The store takes the new upload without its disk, and then lists the rotten one that the disk still has.
+TEST(RebuildVersions, AnEarlierUploadOfTheLastDoesNotPassForALaterOne) {
+  tell([](Story& story) -> Task<> {
+    auto& objects = story.store.objects();
+    const auto first = *objects.find(pack_key(story.pack));
+    for (uint32_t version = 0; version < kMaxPackVersion; ++version) {
+      story.harm(Harm::kRottenFrame);
+      co_await story.expect_cure();
+    }
+    const std::string last = *story.may_be_written_again = pack_key(story.pack, kMaxPackVersion);
+    story.harm(Harm::kRottenFrame);
+    const Bytes rotten = objects.at(last);
+    objects.insert(first);
+    story.harm(Harm::kRottenFrame);
+    story.site.hook = [&](Request request) -> Task<> {
+      if (request.is_done && request.what == "put " + last) objects[last] = rotten;
+      co_return;
+    };
+    co_await failure_of(story.site.check());
+    EXPECT_EQ(story.versions(), (std::vector{0U, kMaxPackVersion}));
+    story.site.hook = {};
+    co_await story.expect_cure();
+    co_await story.expect_one_version_after_collections();
+  });
+}
+
 // That hollowing reads the old version, and a collection would keep what it makes in favour of a lower one.
 TEST(RebuildVersions, HealingEndsAboveAHollowingThatBeganDuringItsUpload) {
   Gate gate;

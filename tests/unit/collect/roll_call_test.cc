@@ -1,4 +1,5 @@
 // What a cluster that adopts a bucket learns of its owner.
+#include "node/catalogue/ownership.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -52,6 +53,124 @@ TEST(SecondSite, LeavesAnEmptyBucketAloneWhenItIsCheckedOrCollected) {
     co_await site.collect();
     EXPECT_TRUE(store.objects().empty());
   });
+}
+
+TEST(SecondSite, AdoptsWhileNodesOfItsOwnAreDown) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    Site site(world, store);
+    co_await sleep_for(15min);
+    co_await old.create("g");
+    co_await old.fill("g", 1);
+    power_off(old);
+    for (const char* name : {"n1", "n2"}) site.kill(name);
+    const AdoptReport report =
+        co_await await_job(site.admin, AdoptRequest{.nodes = {"n1:1", "n2:1", "n3:1"}}, 1min);
+    EXPECT_EQ(report.groups.size(), 1U);
+    EXPECT_TRUE(report.losses.empty());
+  });
+}
+
+TEST(SecondSite, AdoptsAlthoughEtcdLeavesAnyOneChangeUnanswered) {
+  for (uint64_t answered = 0; answered < 16; ++answered) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      const KnownPoint point = co_await old.fill("g", 1);
+      power_off(old);
+      Site site(world, store);
+      co_await sleep_for(5s);
+      Scope fault;
+      fault.spawn([&]() -> Task<> {
+        for (const uint64_t due = site.kv.commits() + answered; site.kv.commits() < due;)
+          co_await sleep_for(1ms);
+        site.kv.faults().answers_to_lose = 1;
+      });
+      const AdoptReport report = co_await await_job(site.admin, AdoptRequest{}, kPatience);
+      fault.cancel();
+      EXPECT_EQ(report.groups.size(), 1U) << answered;
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
+TEST(SecondSite, MakesNoGroupUntilItHasAdopted) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    const KnownPoint point = co_await old.fill("g", 1);
+    power_off(old);
+    Site site(world, store);
+    EXPECT_EQ(co_await failure_of(site.create("g")), ErrorCode::kFailed);
+
+    Gate gate;
+    site.hook = gate.before("put owners/1");
+    const Promise<AdoptReport> adopted;
+    Scope adopting;
+    adopting.spawn(deliver(adopt_if_dead(site), adopted));
+    co_await race(gate.reached(), sleep_for(1min));
+    EXPECT_EQ(co_await failure_of(site.create("g")), ErrorCode::kFailed);
+    gate.open();
+    EXPECT_EQ((co_await adopted.get()).groups.size(), 1U);
+    co_await site.expect_exact(point);
+    co_await site.create("new");
+  });
+}
+
+// Its creation could not ask the store.
+TEST(SecondSite, FencesNobodyIfAGroupIsMadeAsItBeginsToAdopt) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    co_await old.fill("g", 1);
+    Site site(world, store);
+    co_await failure_of(adopt_if_dead(site));
+    Gate gate;
+    site.hook = gate.before("commit " + std::string(kOwnerKey));
+    const Promise<AdoptReport> adopted;
+    Scope adopting;
+    adopting.spawn(deliver(await_job(site.admin, AdoptRequest{}, kPatience), adopted));
+    co_await gate.reached();
+    store.faults().down = true;
+    co_await site.create("g");
+    store.faults().down = false;
+    gate.open();
+    EXPECT_EQ(co_await failure_of(adopted.get()), ErrorCode::kFailed);
+    EXPECT_FALSE(store.objects().contains("owners/1"));
+    EXPECT_FALSE((co_await load_owner(*site.kv.attach())).value.adopting);
+  });
+}
+
+// The winner takes the next era, or the same one if its label was on its way.
+TEST(SecondSite, ThatLosesToAnotherAdopterIsFenced) {
+  for (const bool is_same_era : {false, true}) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      const KnownPoint point = co_await old.fill("g", 1);
+      power_off(old);
+      Site loser(world, store);
+      Site winner(world, store);
+      Gate late_loser;
+      Gate late_winner;
+      loser.hook = late_loser.before("commit catalogues/g");
+      winner.hook = late_winner.before("put owners/");
+      const Promise<AdoptReport> lost;
+      const Promise<AdoptReport> won;
+      Scope adopting;
+      if (is_same_era) adopting.spawn(deliver(await_job(winner.admin, AdoptRequest{}, kPatience), won));
+      if (is_same_era) co_await late_winner.reached();
+      adopting.spawn(deliver(await_job(loser.admin, AdoptRequest{}, kPatience), lost));
+      co_await late_loser.reached();
+      if (!is_same_era) adopting.spawn(deliver(await_job(winner.admin, AdoptRequest{}, kPatience), won));
+      late_winner.open();
+      co_await won.get();
+      late_loser.open();
+      co_await failure_of(lost.get());
+
+      co_await sleep_for(30s);
+      EXPECT_TRUE((co_await load_owner(*loser.kv.attach())).value.is_fenced) << is_same_era;
+      EXPECT_EQ(co_await failure_of(loser.admin.call_any(CatalogueRequest{"g"}, kPatience)),
+                ErrorCode::kFailed);
+      co_await winner.collect();
+      co_await winner.expect_exact(point);
+    });
+  }
 }
 
 TEST(RollCall, ALateAnswerPassesForNoLaterOneAndIsRemovedWithIt) {

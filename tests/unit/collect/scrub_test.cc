@@ -108,6 +108,24 @@ TEST(Scrub, CountsNoPassThatRestartsHaveKeptFromNamingRot) {
   }
 }
 
+TEST(Scrub, NamesAMissingPackBeforeTheNextCollection) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", {.keep_all = 1h});
+    const std::string key = (co_await make_packs(site, store, 1)).front();
+    co_await site.forget_released_records();
+    site.hook = [&](Request request) -> Task<> {
+      if (request.what == "verify " + key) store.objects().erase(key);
+      co_return;
+    };
+    co_await site.collect_by_itself();
+    while (store.objects().contains(key)) co_await sleep_for(1s);
+    co_await sleep_for(5s);
+    const auto last = (co_await status_of(site)).last_collection;
+    while ((co_await status_of(site)).damage.empty()) co_await sleep_for(1s);
+    EXPECT_EQ((co_await status_of(site)).last_collection, last);
+  });
+}
+
 TEST(Scrub, HarmlessRotHidesNoLaterDamage) {
   for (const bool is_lost : {false, true}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {

@@ -34,6 +34,47 @@ TEST(AddedVolume, HidesNoSavedWriteOfAnother) {
   simulate(body, {}, 1);
 }
 
+TEST(AddedVolume, ItsHostHoldsNoPointOfAnotherBackHoweverItGoes) {
+  enum class End : uint8_t { kKilled, kStopped, kGivenUp, kRestarted };
+  for (const GroupPolicy& policy : {GroupPolicy{}, splitter::kGapPolicy}) {
+    for (const End end : {End::kKilled, End::kStopped, End::kGivenUp, End::kRestarted}) {
+      const auto body = [end](Estate& estate) -> Task<> {
+        TestHost old(estate);
+        co_await old.protect();
+        TestHost added(estate, 16 * kMiB, "other");
+        added.volume_name = "added";
+        added.primary->tamper(make_write(0, estate.noise(16 * kMiB)));
+        added.options.copy_rate = 20 * kKiB;
+        co_await added.start();
+        co_await added.scribble(3);
+        co_await sleep_for(3s);
+        if (end == End::kStopped) co_await added.stop();
+        added.kill();
+        co_await sleep_for(10s);
+        if (end == End::kGivenUp) co_await estate.admin.call_leader("g", GiveUpRequest{.host = "other"}, 5s);
+        co_await old.scribble(20);
+        const Timestamp saved = co_await Estate::moment();
+        if (end == End::kRestarted) co_await added.start();
+        for (const bool is_retired : {false, true}) {
+          if (is_retired)
+            co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "added"}, 5s);
+          co_await sleep_for(1min);
+          for (const bool through_cluster : {true, false}) {
+            EXPECT_NE(co_await failure_of(TestReader(estate, through_cluster).open(saved)), std::nullopt);
+            for (const Point& point : {Point(Latest{}), Point(saved)}) {
+              TestReader of_old(estate, through_cluster);
+              of_old.source.judge_only({"v"});
+              EXPECT_TRUE(co_await read_whole(*co_await of_old.open(point)) == old.primary->content());
+            }
+          }
+        }
+      };
+      SCOPED_TRACE(fmt::format("max stall {}, end {}", policy.max_stall.count(), static_cast<int>(end)));
+      simulate(body, policy, 1);
+    }
+  }
+}
+
 class AddedVolumeLog : public testing::Test {
  protected:
   AddedVolumeLog() {

@@ -27,7 +27,8 @@ struct Story {
     saved.assign(before.view().begin(), before.view().end());
     log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s);
     const StreamId stream{log.group.id, (co_await placement()).open.epoch};
-    estate.machines.at(log.leader).node.reset();
+    const std::vector<NodeName> silent(log.copies.begin(), log.copies.end() - 1);
+    for (const NodeName& node : silent) estate.machines.at(node).node.reset();
 
     std::vector<Record> unseen;
     for (GroupState lost = log.state; unseen.size() < 20;) {
@@ -40,8 +41,13 @@ struct Story {
       record.hash = record.hash_after(lost.hash);
       lost.apply(record);
     }
-    const auto journal = co_await Journal::open(estate.machines.at(log.leader).journal, 64 * kMiB);
-    co_await journal->append(stream, unseen);
+    for (size_t copy = 0; copy < silent.size(); ++copy) {
+      const auto journal = co_await Journal::open(estate.machines.at(silent[copy]).journal, 64 * kMiB);
+      for (size_t index = 0; index < unseen.size(); ++index) {
+        const bool is_damaged = silent.size() > 1 && index % 5 == 1 + copy;
+        if (!is_damaged) co_await journal->append(stream, {unseen[index]});
+      }
+    }
     co_await sleep_for(5s);
   }
 
@@ -155,6 +161,52 @@ TEST(Salvage, ASplitterThatStillCopiesIsLeftAloneAndTheWritesAreKept) {
     }
     co_await sleep_for(1min);
     co_await story.expect_salvaged();
+  });
+}
+
+TEST(Salvage, ACopyWithNothingToGiveIsStruckOffWhileTheGapIsOpen) {
+  tell([](Story& story, Estate& estate) -> Task<> {
+    co_await story.host.protect();
+    story.host.kill();
+    co_await sleep_for(1s);
+    co_await story.write_in_gap();
+    story.log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s);
+    estate.machines.at(story.log.leader).node.reset();
+    co_await sleep_for(5s);
+    co_await story.write_in_gap();
+    EXPECT_EQ((co_await story.placement()).unheard.size(), 1U);
+    co_await estate.start_node(story.log.leader);
+    co_await sleep_for(15s);
+    EXPECT_FALSE((co_await estate.state()).gaps.back().to);
+    EXPECT_TRUE((co_await story.placement()).unheard.empty());
+  });
+}
+
+TEST(Salvage, TwoSilentCopiesMakeUpForEachOthersDamage) {
+  const auto body = [](Story& story, Estate& estate) -> Task<> {
+    co_await estate.start_node("n4");
+    co_await story.begin();
+    co_await story.report_loss();
+    for (const size_t copy : {0, 1}) co_await estate.start_node(story.log.copies.at(copy));
+    co_await sleep_for(80s);
+    co_await story.expect_salvaged();
+  };
+  tell(body, {.copies = 3});
+}
+
+TEST(KnownIssue, ADamagedCopyThatReturnsAfterTheSalvageAddsNothing) {
+  expect_known_issue("v is wrong", [](bool returns_late) {
+    const auto body = [=](Story& story, Estate& estate) -> Task<> {
+      co_await estate.start_node("n4");
+      co_await story.begin();
+      co_await story.report_loss();
+      co_await estate.start_node(story.log.copies.at(0));
+      if (returns_late) co_await sleep_for(80s);
+      co_await estate.start_node(story.log.copies.at(1));
+      co_await sleep_for(80s);
+      co_await story.expect_salvaged();
+    };
+    tell(body, {.copies = 3});
   });
 }
 

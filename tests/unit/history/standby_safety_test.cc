@@ -4,6 +4,7 @@
 #include "protocol/ship_messages.h"
 #include "standby_sites.h"
 #include "stored/catalogue/layout.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -263,6 +264,104 @@ TEST(StandbySafety, DoesNotStepOverAnotherMachinesWriteToADevice) {
     EXPECT_TRUE(co_await sites.holds(used));
   };
   simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, SavesAnotherMachinesWriteToADeviceWhoseMomentHasExpired) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.folder.put("v.img", zeros(kVolume), true);
+    const Timestamp first = (co_await sites.catch_up()).held.value().time;
+    const Bytes used = with_text(sites.host.primary->content(), kMiB + 9, "mine");
+    co_await sites.folder.change_unseen("v.img", 0, used);
+    for (bool is_kept = true; is_kept;) {
+      co_await sites.write_pages(5);
+      co_await sleep_for(20s);
+      co_await await_job(estate.admin, CollectRequest{}, 15s);
+      TestReader reader(estate, false);
+      is_kept = co_await failure_of(reader.open(Resolved{first})) != ErrorCode::kNotRetained;
+    }
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_FALSE(status.sum.saved.empty());
+    if (status.sum.saved.empty()) co_return;
+    EXPECT_TRUE(co_await sites.with_saved(status) == used);
+  };
+  simulate(body, {.keep_all = 1s, .keep = {}});
+}
+
+// The other machine writes once the step has checked the device, or else just before that step.
+TEST(KnownIssue, StandbyOverwritesUnseenWrites) {
+  expect_known_issue("is_kept", [](bool is_in_step) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      Sites sites(estate);
+      co_await sites.begin();
+      co_await sites.folder.put("v.img", zeros(kVolume), true);
+      co_await sites.catch_up();
+      co_await sites.host.make(make_write(kMiB, unique_bytes(estate.world, 4 * kKiB)));
+      co_await estate.ship();
+      Scope other;
+      other.spawn([&]() -> Task<> {
+        for (bool is_due = !is_in_step; !is_due; co_await sleep_for(10us)) {
+          const std::optional<Bytes> note = co_await sites.folder.disk.load(standby::kNoteFile);
+          is_due = standby::decode_note(note.value()).disks.at("v").changes.empty();
+        }
+        co_await sites.folder.change_unseen("v.img", kMiB, Bytes(std::string("mine")));
+      });
+      const standby::GroupStatus status = co_await sites.catch_up();
+      co_await other.join();
+      const bool is_kept = (co_await sites.folder.content("v.img")).text().substr(kMiB, 4) == "mine" ||
+                           !status.sum.saved.empty();
+      EXPECT_TRUE(is_kept);
+    };
+    simulate(body, {}, 1);
+  });
+}
+
+TEST(StandbySafety, TakesNoLaterDateFromAClusterThatIsFenced) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const standby::Held first = (co_await sites.catch_up()).held.value();
+    co_await sleep_for(2min);
+    co_await estate.ship();
+    co_await write_label({*estate.admin_store, {}}, 1, {7});
+    const std::string refusal = co_await sites.refusal();
+    EXPECT_THAT(refusal, HasSubstr("being adopted"));
+    EXPECT_EQ((co_await sites.folder.finish()).value().time, first.time);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(StandbySafety, GoesOnFromAnUnprovenMomentThatHasExpired) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.write_pages(5);
+    estate.etcd.faults().down = true;
+    sites.host.power_cut();
+    const Timestamp doubtful = co_await Estate::moment();
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    estate.etcd.faults().down = false;
+    for (auto& [name, machine] : estate.machines) {
+      machine.journal.power_cut();
+      co_await estate.start_node(name);
+    }
+    co_await estate.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
+    co_await estate.ship();
+    const standby::GroupStatus taken = co_await sites.catch_up({.at = doubtful, .accepts_unproven = true});
+    EXPECT_TRUE(taken.held.value().is_unproven);
+
+    co_await sites.begin();
+    for (int round = 0; round < 4; ++round) {
+      co_await sleep_for(1min);
+      co_await sites.write_pages(5);
+      co_await await_job(estate.admin, CollectRequest{}, 15s);
+    }
+    EXPECT_EQ(co_await sites.refusal(), "none");
+    EXPECT_TRUE(co_await sites.is_current());
+  };
+  simulate(body, {.keep_all = 1min, .keep = {{1h, 24h}}}, 1);
 }
 
 TEST(StandbySafety, SavesWhatADeviceHadBeyondTheEndOfAVolumeThatGrows) {

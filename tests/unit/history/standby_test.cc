@@ -63,6 +63,28 @@ TEST(Standby, CatchesUpByWhatDiffersOnceItsMomentHasExpired) {
   simulate(body, {.keep_all = 1s, .keep = {}});
 }
 
+TEST(Standby, FollowsADeadHostsLatestOnceItsOwnDateOfThatMomentHasExpired) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sleep_for(5s);
+    co_await sites.write_pages(5);
+    sites.host.kill();
+    co_await sleep_for(300ms);
+    co_await estate.ship();
+    const Timestamp first = (co_await sites.catch_up()).held.value().time;
+    for (int round = 0; round < 8; ++round) {
+      co_await sleep_for(40s);
+      co_await await_job(estate.admin, CollectRequest{}, 15s);
+    }
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_FALSE(status.trouble) << status.trouble->what();
+    EXPECT_LT(status.held.value().time, first);
+    EXPECT_TRUE(co_await sites.is_current());
+  };
+  simulate(body, {.keep_all = 1s, .keep = {}});
+}
+
 TEST(Standby, SavesAllThatItOverwritesOnAnOldDisk) {
   simulate([](Estate& estate) -> Task<> {
     Sites sites(estate);

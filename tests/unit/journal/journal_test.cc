@@ -1,4 +1,5 @@
 #include "fixture.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -175,6 +176,41 @@ TEST_F(JournalTest, AFullDiskRefusesRecordsAndThenRecovers) {
     EXPECT_EQ(journal->capacity(), Journal::kMinCapacity);
     co_await append(kSecondStream, 31, 100, 100000);
     EXPECT_FALSE(journal->failed());
+  });
+}
+
+TEST_F(JournalTest, ItTakesRecordsAfterRestartsThoughAnotherProgramTakesAllThatItFrees) {
+  world.run([&]() -> Task<> {
+    co_await reopen();
+    co_await append(kFirstStream, 1, 1, 100);
+    co_await sleep_for(1s);
+    for (uint64_t life = 2; life <= 8; ++life) {
+      disk.set_space(0);
+      co_await cut_power();
+      co_await with_timeout(10s, "an append", append(kFirstStream, life, life, 100));
+      journal->trim(kFirstStream, {life - 1});
+      co_await sleep_for(1s);
+    }
+    co_await expect_records(kFirstStream, 8, 8);
+  });
+}
+
+TEST(KnownIssue, AFullDiskOfUnshippedWritesTakesNoRecordAfterARestart) {
+  expect_known_issue("the append waits", [](bool stays_full) {
+    JournalRig rig;
+    rig.world.run([&]() -> Task<> {
+      co_await rig.reopen();
+      co_await rig.append(kFirstStream, 1, 1, 100);
+      for (uint64_t life = 2; life <= 4; ++life) {
+        co_await sleep_for(1s);
+        if (stays_full) rig.disk.set_space(0);
+        co_await rig.cut_power();
+        const auto failure =
+            co_await failure_of(with_timeout(10s, "", rig.append(kFirstStream, life, life, 100)));
+        EXPECT_FALSE(failure) << "the append waits";
+        if (failure) co_return;
+      }
+    });
   });
 }
 

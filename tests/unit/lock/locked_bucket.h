@@ -37,6 +37,7 @@ class LockedBucket : public VersionedStore {
   }
 
   Task<std::optional<Bytes>> read(VersionName name, ObjectPart /*part*/, Urgency /*urgency*/) override {
+    if (read_latency > 0s) co_await sleep_for(read_latency);
     co_return find(name)->content;
   }
 
@@ -87,6 +88,7 @@ class LockedBucket : public VersionedStore {
   Timestamp time() const override { return runtime().wall_time(); }
 
   std::map<std::string, std::vector<Stored>> keys;  // The newest first.
+  Duration read_latency{};
   size_t lock_calls = 0;
   std::string refused;
   bool redates = false;  // A version whose lock is set, as SeaweedFS does.

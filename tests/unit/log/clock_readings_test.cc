@@ -45,7 +45,7 @@ struct Story {
     reading.after = log.time;
     reading.clock = truth + error;
     reading.time = log.time = std::max(log.time + 1ns, reading.clock);
-    reading.outside = {-error, -error};
+    if (hears_outside) reading.outside = {-error, -error};
     ++reading.version;
     add_reading(log, reading);
     reading.ends_error = false;
@@ -55,6 +55,7 @@ struct Story {
 
   Timestamp truth{std::chrono::years(60)};
   Duration error{};
+  bool hears_outside = true;
   ClockReading reading;
   GroupState log{.time = truth};
 };
@@ -135,6 +136,26 @@ TEST(ClockReadings, ADisputeStandsIfTheLeaderWasCorrectedOrSlewedOrLost) {
     const Timestamp after = story.pass(1h);
     EXPECT_TRUE(story.refuses(disputed));
     for (const Timestamp right : {before, after}) EXPECT_FALSE(story.refuses(right));
+  }
+}
+
+// All were fast. The next leader alone starts with a mended clock, and the others follow later.
+TEST(ClockReadings, ALeaderThatTheOthersComeOverToWasNotSlow) {
+  for (const bool is_lost : {false, true}) {
+    Story story;
+    story.hears_outside = false;
+    story.error = 1min;
+    story.restart();
+    story.pass(1h);
+    const Timestamp shown_twice = story.log.time - 10s;
+    story.error = 0s;
+    story.reading = {.life = story.reading.life + 1};
+    story.dispute(1min);
+    story.pass(1h);
+    is_lost ? story.restart() : story.dispute(0s);
+    const Timestamp after = story.pass(1h);
+    EXPECT_TRUE(story.refuses(shown_twice));
+    EXPECT_FALSE(story.refuses(after));
   }
 }
 

@@ -262,6 +262,78 @@ TEST(Log, EverySpellOfWrongClocksStaysRefused) {
   }
 }
 
+// No outside clock tells the two sides of these steps apart.
+TEST(Log, TimesAreRefusedFromAStepAndNotFromWhenItIsNoticed) {
+  for (const auto& [step, is_lost] :
+       {std::pair<Duration, bool>{100ms, false}, {-400ms, false}, {-20s, false}, {-20s, true}}) {
+    SCOPED_TRACE(fmt::format("{} s, {}", to_seconds(step), is_lost));
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          co_await sleep_for(test.cluster.world.below(1000) * 1ms);
+          co_await test.write();
+          for (const NodeName& node : test.nodes) test.cluster.machine(node).process.shift_wall_clock(step);
+          dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(step);  // The host's.
+          const Timestamp stepped = test.cluster.world.true_time() + step;
+          if (is_lost) test.cluster.kill("n1");
+          co_await sleep_for(40s);
+          EXPECT_TRUE(co_await test.refuses(stepped + 1ms));
+          EXPECT_FALSE(co_await test.refuses(stepped - 3s));
+          EXPECT_FALSE(co_await test.refuses(stepped - step + 3s));
+        },
+        5);
+  }
+}
+
+TEST(Log, ATimeHasNoVerdictWhileAStepIsUnnoticed) {
+  with_spells([](Spells& test) -> Task<> {
+    for (const NodeName& node : test.nodes) test.cluster.machine(node).process.shift_wall_clock(-20s);
+    const Timestamp stepped = test.cluster.world.true_time() - 20s;
+    for (int look = 0; look < 100; ++look, co_await sleep_for(20ms)) {
+      const LogStatus status = co_await test.cluster.status();
+      EXPECT_TRUE(status.unjudged_after.value_or(Timestamp::max()) <= stepped ||
+                  find_outage(unplaced_times(status.state), stepped + 1ms) != nullptr);
+    }
+    EXPECT_FALSE((co_await test.cluster.status()).unjudged_after);
+  });
+}
+
+TEST(KnownIssue, AStepBackWhileNoNodeRunsIsDatedFromTheirStart) {
+  expect_known_issue("a time that was shown twice is served", [](bool are_down) {
+    with_spells([=](Spells& test) -> Task<> {
+      for (const NodeName& node : test.nodes) {
+        if (are_down) test.cluster.kill(node);
+        test.cluster.machine(node).process.shift_wall_clock(-20s);
+      }
+      dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-20s);
+      const Timestamp stepped = test.cluster.world.true_time() - 20s;
+      co_await sleep_for(10s);
+      for (const NodeName& node : test.nodes) {
+        if (are_down) co_await test.cluster.start(node);
+      }
+      co_await test.pass();
+      EXPECT_TRUE(co_await test.refuses(stepped + 2s)) << "a time that was shown twice is served";
+    });
+  });
+}
+
+// The host's last frames still show the old time, and it may be mended later than the nodes.
+TEST(Log, AHostThatStepsTooLiftsNoRefusalOfTimesThatAreShownTwice) {
+  for (const Duration host_is_later_by : {0s, 3s}) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          for (const NodeName& node : test.nodes) test.cluster.machine(node).process.shift_wall_clock(-20s);
+          const Timestamp stepped = test.cluster.world.true_time() - 20s;
+          for (Duration since{}; since < 15s; since += 500ms) {
+            if (since == host_is_later_by) dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-20s);
+            co_await test.write();
+            if (since >= 2s) EXPECT_TRUE(co_await test.refuses(stepped + 500ms)) << to_seconds(since);
+            co_await sleep_for(500ms);
+          }
+        },
+        3);
+  }
+}
+
 TEST(Log, ABadStepLiftsNoRefusalOfTheCorrectionThatItUndoes) {
   with_spells([](Spells& test) -> Task<> {
     const Timestamp wrong = co_await test.restart(-10s, 1min);
@@ -391,6 +463,23 @@ TEST(Log, AnAnswerThatFitsBothSidesEndsNoDispute) {
       co_await test.expect_true_labels();
     });
   }
+}
+
+// No answer is fast enough to place the other clock within the tolerance.
+TEST(Log, ADisputeEndsWhenTheLeadersClockIsMendedThoughAnswersAreSlow) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        test.cluster.kill("n3");
+        co_await test.pass();
+        test.cluster.network.set_latency(4ms, 12ms);
+        sim::Process& leader = test.cluster.machine((co_await test.cluster.status()).leader).process;
+        co_await stand_still(leader, 100ms);
+        const Timestamp disputed = co_await test.pass();
+        leader.shift_wall_clock(100ms);
+        EXPECT_FALSE(co_await test.refuses(co_await test.pass()));
+        EXPECT_TRUE(co_await test.refuses(disputed));
+      },
+      5);
 }
 
 // A write is sent just before the leader's machine wakes.
@@ -652,8 +741,8 @@ TEST(Log, ACopyThatOutlivesItsLeaderConfirmsTheLastLabels) {
   }
 }
 
-TEST(KnownIssue, PausedMachineMislabelsHistoryIfItsCopiesAreCutOffAndThenLost) {
-  expect_known_issue("is labelled -", [](bool are_cut_off) {
+TEST(Log, PausedCopiesThatAreCutOffAndThenLostLeaveNoWrongTimeExact) {
+  for (const bool are_cut_off : {false, true}) {
     simulate([&](LogCluster& cluster) -> Task<> {
       Spells test(cluster);
       co_await test.begin(5);
@@ -674,8 +763,9 @@ TEST(KnownIssue, PausedMachineMislabelsHistoryIfItsCopiesAreCutOffAndThenLost) {
       cluster.heal();
       co_await test.restart(0s);
       co_await test.expect_true_labels(true);
+      EXPECT_EQ(find_outage(unconfirmed_times((co_await cluster.status()).state), test.before), nullptr);
     });
-  });
+  }
 }
 
 TEST(KnownIssue, PausedMachineMislabelsHistoryIfThePauseIsShorterThanTheWrite) {

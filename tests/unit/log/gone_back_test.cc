@@ -3,6 +3,7 @@
 #include "log_cluster.h"
 #include "node/log/peer_messages.h"
 #include "node/log/unshipped_gaps.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -515,6 +516,57 @@ TEST(GoneBack, EitherTheSilentCopyOrTheSplitterProvesAnOrdinaryFailover) {
   }
 }
 
+// A machine that goes back with its memory finds that its clocks have leapt, or that they are behind.
+Task<> pause_together(LogCluster& cluster, std::vector<NodeName> nodes, Duration span, bool do_clocks_stop) {
+  for (const NodeName& node : nodes) cluster.machine(node).process.pause();
+  co_await sleep_for(span);
+  for (const NodeName& node : nodes) {
+    sim::Process& process = cluster.machine(node).process;
+    if (do_clocks_stop) process.hold_steady_clock_back(span);
+    if (do_clocks_stop) process.shift_wall_clock(-span);
+    process.resume();
+  }
+  co_await sleep_for(5s);
+}
+
+TEST(GoneBack, AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches) {
+  for (const Duration span : {Duration(1s), Duration(5s)}) {
+    for (const bool do_clocks_stop : {false, true}) {
+      simulate([&](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3);
+        TestHost host(cluster);
+        co_await host.attach();
+        co_await host.write();
+        co_await sleep_for(2s);
+        const LogStatus before = co_await cluster.status();
+        co_await sleep_for(3s);
+        co_await pause_together(cluster, before.copies, span, do_clocks_stop);
+        const GroupState meanwhile = (co_await cluster.status()).state;
+        EXPECT_TRUE(is_exact(meanwhile, before.state.time));
+        EXPECT_EQ(is_exact(meanwhile, meanwhile.time), span == 1s);
+        host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{})));
+        co_await sleep_for(5s);
+        EXPECT_TRUE(is_exact((co_await cluster.status()).state, meanwhile.time));
+      });
+    }
+  }
+}
+
+TEST(KnownIssue, NodesThatAllGoBackWithTheirClocksCastNoDoubt) {
+  expect_known_issue("passes for exact", [](bool do_clocks_stop) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      TestHost host(cluster);
+      co_await host.attach();
+      co_await host.write();
+      co_await sleep_for(3s);
+      co_await pause_together(cluster, {"n1", "n2", "n3"}, 5s, do_clocks_stop);
+      const GroupState state = (co_await cluster.status()).state;
+      EXPECT_FALSE(is_exact(state, state.time)) << "a later moment passes for exact";
+    });
+  });
+}
+
 // No later record shows whether it was acknowledged.
 TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
   simulate([](LogCluster& cluster) -> Task<> {
@@ -531,6 +583,27 @@ TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
     co_await test.expect_unseen_in_log(&Record::write);
     const GroupState state = (co_await cluster.status()).state;
     EXPECT_TRUE(state.gaps.empty() && !is_exact(state, meanwhile));
+  });
+}
+
+// As in the journal of a leader that has gone back, and was then given the true log's tail.
+TEST(GoneBack, ARecordOfAnotherLogShowsNoCommitOfTheSilentCopysWrite) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(false);
+    test.unseen.resize(1);
+    Record foreign = make_record(RecordKind::kTick);
+    foreign.position = test.unseen.front().position + 1;
+    foreign.time = test.unseen.front().time + 1us;
+    foreign.hash = foreign.hash_after(test.unseen.front().hash + 2);
+    cluster.kill(test.other);
+    co_await (co_await Journal::open(cluster.machine(test.other).disk, 64 * kMiB))
+        ->append(test.stream, {test.unseen.front(), foreign});
+    cluster.heal();
+    co_await cluster.start(test.other);
+    co_await sleep_for(20s);
+    co_await test.expect_unseen_in_log(&Record::write);
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
   });
 }
 

@@ -1,6 +1,5 @@
 // Writes that each take much of a journal.
 #include "log_cluster.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -50,13 +49,13 @@ TEST(LargeWrites, NorThreeWithThreeCopies) {
 }
 
 // Writes of this size reserve no room.
-TEST(KnownIssue, LargeWritesDeadlockTwoLogs) {
-  expect_known_issue("answered", [](bool are_dozens) {
+TEST(LargeWrites, NorDoDozensOfLogsWithSmallerOnes) {
+  for (const uint32_t copies : {2, 3}) {
     const auto body = [&](LogCluster& cluster) {
-      return write_on_every_node(cluster, 2, 2, 2 * kMiB - 4 * kKiB, are_dozens ? 24 : 1);
+      return write_on_every_node(cluster, copies, copies, 2 * kMiB - 4 * kKiB, 24);
     };
-    simulate(body, 1, Journal::kMinCapacity);
-  });
+    simulate(body, 3, Journal::kMinCapacity);
+  }
 }
 
 }  // namespace

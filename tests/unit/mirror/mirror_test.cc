@@ -8,6 +8,8 @@
 #include "node/mirror/service.h"
 #include "stored/catalogue/skipping.h"
 #include "unit/collect/packs.h"
+#include "unit/lock/locked_bucket.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -339,6 +341,29 @@ TEST(Mirror, PublishesNoRotAndHealsEachLossOfEitherBucket) {
   });
 }
 
+TEST(Mirror, MendsRotInItsOwnPacksOrFailsUntilItCan) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    std::vector<KnownPoint> points;
+    for (uint64_t round = 0; round < 70; ++round) points.push_back(co_await site.fill("g", round));
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    const Objects sound = store.objects();
+    for (auto& [key, content] : second.objects()) {
+      if (!key.starts_with("packs/")) continue;
+      std::string rotten(content.text());
+      rotten[rotten.size() / 3] ^= 1;
+      content = Bytes(std::move(rotten));
+      store.objects().erase(key);
+    }
+    EXPECT_NE(co_await mirror_for_long(store, second), "");
+    store.objects() = sound;
+    EXPECT_EQ(co_await mirror_for_long(store, second), "");
+    co_await expect_whole(second, points);
+  });
+}
+
 TEST(Mirror, AnAuditWalksGroupsSideBySideAndMendsEach) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     std::vector<KnownPoint> points;
@@ -441,6 +466,39 @@ TEST(Mirror, RefusesEveryTargetButItsOwn) {
     EXPECT_EQ(co_await failure_of(ended.get()), ErrorCode::kFenced);
     EXPECT_THAT(co_await mirror_once(store, second), HasSubstr("a cluster has moved onto"));
     co_await adopter.collect();
+    co_await expect_whole(second, {point});
+  });
+}
+
+TEST(Mirror, RenewsItsLocksIfItStartsWhileTheFirstBucketIsDown) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    sim::SimStore second(world);
+    EXPECT_EQ(co_await mirror_once(store, second), "");
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+    LockedBucket versions(1h);
+    for (const auto& [key, content] : second.objects()) versions.put(key, std::string(content.text()));
+    co_await sleep_for(40min);
+    store.faults().down = true;
+    EXPECT_NE(co_await mirror_once(store, second, {.versions = &versions}), "");
+    for (const auto& [key, stored] : versions.keys) {
+      if (key.starts_with("packs/")) EXPECT_GT(stored.front().locked_until, versions.time() + 30min);
+    }
+  });
+}
+
+TEST(Mirror, CopiesButFailsWhileItsKeysMayNotLearnOfALock) {
+  struct Secretive : LockedBucket {
+    using LockedBucket::LockedBucket;
+    Task<std::optional<LockRule>> lock_rule() override { throw Error(ErrorCode::kDenied, "may not ask"); }
+  };
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint point = co_await site.fill("g", 1);
+    sim::SimStore second(world);
+    Secretive versions(1h);
+    EXPECT_THAT(co_await mirror_once(store, second, {.versions = &versions}), HasSubstr("renews no locks"));
     co_await expect_whole(second, {point});
   });
 }
@@ -560,6 +618,28 @@ TEST(Mirror, AMoveKeepsEveryMirroredPointHoweverFarBehindThatIs) {
   }
 }
 
+TEST(KnownIssue, MoveRefusesAMirrorFromBeforeAnAdoption) {
+  expect_known_issue("let `varve mirror` catch up", [](bool has_trigger) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      const KnownPoint mirrored = co_await old.fill("g", 1);
+      for (const auto& [name, machine] : old.machines) old.kill(name);
+      sim::SimStore second(world);
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      Site site(world, store);
+      co_await await_job(site.admin, AdoptRequest{}, kPatience);
+      co_await site.attach("g");
+      co_await site.write("g", 0, mirrored.image);
+      co_await site.save("g", make_record(RecordKind::kSynced));
+      for (uint64_t round = 2; round < 12; ++round) co_await site.fill("g", round);
+      if (!has_trigger) EXPECT_EQ(co_await mirror_once(store, second), "");
+      co_await point_at(site, second);
+      co_await await_job(site.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience);
+      EXPECT_TRUE(co_await is_served(second, mirrored));
+    });
+  });
+}
+
 TEST(Mirror, AMoveShipsAgainACommitThatNeverReachedTheFirstBucket) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g");
@@ -612,6 +692,39 @@ TEST(Mirror, ProvesThePointsThatAnAdoptionOfThePastBringsBack) {
   });
 }
 
+// The trigger is that the store gets the mirror's deletions of packs a second time, much later.
+TEST(KnownIssue, ALateDeletionHitsAPackThatAMirrorHasCopiedAgain) {
+  expect_known_issue("is not served", [](bool has_trigger) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await site.create("g");
+      const KnownPoint early = co_await site.fill("g", 1);
+      co_await site.fill("g", 2);
+      sim::SimStore past(world);
+      past.objects() = store.objects();
+      sim::SimStore second(world);
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      std::vector<std::string> deleted;
+      second.observe([&](const std::string& key, const std::optional<Bytes>& content) {
+        if (!content && key.starts_with("packs/")) deleted.push_back(key);
+      });
+      co_await shorten_retention(site);
+      co_await site.ship("g");
+      co_await site.collect();
+      for (const auto& [name, machine] : site.machines) site.kill(name);
+      EXPECT_EQ(co_await mirror_for_long(store, second), "");
+      second.observe({});
+
+      Site adopter(world, past);
+      co_await sleep_for(3s);
+      co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+      EXPECT_EQ(co_await mirror_once(past, second), "");
+      if (!has_trigger) deleted.clear();
+      for (const std::string& key : deleted) second.objects().erase(key);
+      EXPECT_TRUE(co_await is_served(second, early)) << "a point that the mirror lists is not served";
+    });
+  });
+}
+
 TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g", {});
@@ -644,6 +757,35 @@ TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
   });
 }
 
+TEST(Mirror, NoClusterTakesItUnaskedWhileItKeepsWhatAShorterRetentionDropped) {
+  for (const bool is_shortened : {false, true}) {
+    for (const bool moves : {false, true}) {
+      SCOPED_TRACE(fmt::format("shortened: {}, moves: {}", is_shortened, moves));
+      simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+        co_await site.create("g", {});
+        if (!is_shortened) co_await shorten_retention(site);
+        sim::SimStore second(world);
+        for (uint64_t round = 0; round < 6; ++round) {
+          if (is_shortened && round == 3) co_await shorten_retention(site);
+          co_await site.fill("g", round);
+          co_await sleep_for(5s);
+          co_await site.collect();
+          EXPECT_EQ(co_await mirror_once(store, second, {.delete_after = 1h}), "");
+        }
+        EXPECT_GT(bytes_under(second, "mirror/kept/"), 0);
+        std::optional<Site> adopter;
+        if (moves) co_await point_at(site, second);
+        if (!moves) adopter.emplace(world, second);
+        co_await sleep_for(3s);
+        ClusterClient& admin = moves ? site.admin : adopter->admin;
+        EXPECT_EQ((co_await failure_of(await_job(admin, AdoptRequest{}, kPatience))).has_value(),
+                  is_shortened);
+        co_await await_job(admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience);
+      });
+    }
+  }
+}
+
 TEST(Mirror, ALongerDelayKeepsThePointsThatWereDroppedBefore) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g", {});
@@ -663,29 +805,43 @@ TEST(Mirror, ALongerDelayKeepsThePointsThatWereDroppedBefore) {
   });
 }
 
+const AdoptRequest kAccepting{.accepted_losses = {"g"}};
+
+Task<> cut_a_move_short(Site& site, sim::SimStore& store, sim::SimStore& second) {
+  co_await site.create("g");
+  co_await site.fill("g", 1);
+  EXPECT_EQ(co_await mirror_once(store, second), "");
+  co_await site.fill("g", 2);
+  co_await point_at(site, second);
+  const auto count_stamps = [&] {
+    return std::ranges::count_if(second.objects(), [](const auto& object) {
+      return object.first.find("stamps") != std::string::npos;
+    });
+  };
+  {
+    const auto before = count_stamps();
+    Scope first;
+    first.spawn(deliver(await_job(site.admin, kAccepting, kPatience), Promise<AdoptReport>()));
+    while (count_stamps() == before) co_await sleep_for(1ms);
+  }
+  co_await point_at(site, second);
+}
+
 TEST(Mirror, TheNextAdoptionEndsAMoveThatWasCutShort) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
-    co_await site.create("g");
-    co_await site.fill("g", 1);
     sim::SimStore second(world);
-    EXPECT_EQ(co_await mirror_once(store, second), "");
-    co_await site.fill("g", 2);
-    co_await point_at(site, second);
-    const auto count_stamps = [&] {
-      return std::ranges::count_if(second.objects(), [](const auto& object) {
-        return object.first.find("stamps") != std::string::npos;
-      });
-    };
-    const AdoptRequest accepting{.accepted_losses = {"g"}};
-    {
-      const auto before = count_stamps();
-      Scope first;
-      first.spawn(deliver(await_job(site.admin, accepting, kPatience), Promise<AdoptReport>()));
-      while (count_stamps() == before) co_await sleep_for(1ms);
-    }
-    co_await point_at(site, second);
-    EXPECT_FALSE((co_await await_job(site.admin, accepting, kPatience)).was_ours);
-    EXPECT_TRUE((co_await await_job(site.admin, accepting, kPatience)).was_ours);
+    co_await cut_a_move_short(site, store, second);
+    EXPECT_FALSE((co_await await_job(site.admin, kAccepting, kPatience)).was_ours);
+    EXPECT_TRUE((co_await await_job(site.admin, kAccepting, kPatience)).was_ours);
+  });
+}
+
+TEST(Mirror, TheNodesEndAMoveThatWasCutShortByThemselves) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    sim::SimStore second(world);
+    co_await cut_a_move_short(site, store, second);
+    co_await sleep_for(5min);
+    EXPECT_TRUE((co_await await_job(site.admin, kAccepting, kPatience)).was_ours);
   });
 }
 

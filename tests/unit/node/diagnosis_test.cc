@@ -150,6 +150,13 @@ TEST_F(Diagnosis, DoubtIsNotCalledAGap) {
   EXPECT_EQ(only_concern().since, at(60));
 }
 
+TEST_F(Diagnosis, AComparisonThatHoldsLatestBackIsNotCalledProtected) {
+  volume().rechecked_since = at(60);
+  EXPECT_EQ(states(), "in-doubt protected");
+  EXPECT_FALSE(g().is_protected());
+  EXPECT_EQ(only_concern().since, at(60));
+}
+
 TEST_F(Diagnosis, AMismatchAndAnUnfinishedRollbackNameTheirVolume) {
   volume().rollback = {.began = at(70)};
   EXPECT_EQ(states(), "rolling-back protected");

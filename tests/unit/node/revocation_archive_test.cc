@@ -4,8 +4,9 @@
 
 #include "clients/s3/forwarding_store.h"
 #include "node/access/credential_list.h"
+#include "node/access/kept_revocations.h"
 #include "world/failure.h"
-#include "world/known_issue.h"
+#include "world/sim_disk.h"
 #include "world/sim_kv.h"
 #include "world/sim_store.h"
 
@@ -33,6 +34,11 @@ struct Keeper {
   RevocationArchive archive;
 };
 
+std::array<std::string, 2> keys_of(int number) {
+  const std::string key = fmt::format("revocations/A/{:016x}", number);
+  return {key, key + "-copy"};
+}
+
 TEST(RevocationArchive, ALostListHidesNoLaterOne) {
   sim::World world;
   sim::SimStore bucket(world);
@@ -43,7 +49,7 @@ TEST(RevocationArchive, ALostListHidesNoLaterOne) {
       co_await first.revoke("1");
       co_await first.revoke("2");
     }
-    EXPECT_EQ(bucket.objects().erase("revocations/A/0000000000000001"), 1U);
+    for (const std::string& key : keys_of(1)) EXPECT_EQ(bucket.objects().erase(key), 1U);
     const Keeper recovered(world, *store);
     EXPECT_TRUE(co_await recovered.is_revoked("1"));
     EXPECT_TRUE(co_await recovered.is_revoked("2"));
@@ -74,7 +80,7 @@ TEST(RevocationArchive, DoesWithoutListingsAndTriesThemAgain) {
       const Keeper second(world, store);
       EXPECT_TRUE(co_await with_timeout(1min, "the archive", second.is_revoked("2")));
     }
-    bucket.objects().erase("revocations/A/0000000000000001");
+    for (const std::string& key : keys_of(1)) bucket.objects().erase(key);
     const Keeper third(world, store);
     co_await sleep_for(5min);
     store.fails = false;
@@ -94,7 +100,7 @@ TEST(RevocationArchive, AListThatWasWithheldIsReadOnceItIsBack) {
         if (has_older) co_await first.revoke("1");
         co_await first.revoke("2");
       }
-      bucket.faults().archived.insert(bucket.objects().rbegin()->first);
+      for (const std::string& key : keys_of(has_older ? 2 : 1)) bucket.faults().archived.insert(key);
       const Keeper recovered(world, *store);
       co_await sleep_for(10min);
       bucket.faults().archived.clear();
@@ -113,12 +119,13 @@ TEST(RevocationArchive, AListThatCannotBeReadIsStoredAgain) {
       {
         Keeper first(world, *store);
         co_await first.revoke("1");
-        const std::string key = bucket.objects().rbegin()->first;
-        if (is_refused) bucket.faults().archived.insert(key);
-        if (!is_refused) bucket.damage(key);
+        for (const std::string& key : keys_of(1)) {
+          if (is_refused) bucket.faults().archived.insert(key);
+          if (!is_refused) bucket.damage(key);
+        }
         co_await sleep_for(5min);
       }
-      EXPECT_EQ(bucket.objects().size(), 2U);
+      EXPECT_EQ(bucket.objects().size(), 4U);
       const Keeper recovered(world, *store);
       EXPECT_TRUE(co_await with_timeout(1min, "the archive", recovered.is_revoked("1")));
     });
@@ -136,50 +143,59 @@ TEST(RevocationArchive, ADamagedListLeavesDoubtOnlyIfNoLaterOneHasItsEntries) {
         co_await first.revoke("1");
         co_await first.revoke("2");
       }
-      bucket.damage(is_newest ? bucket.objects().rbegin()->first : bucket.objects().begin()->first);
-      const Keeper recovered(world, *store);
-      co_await sleep_for(10min);
-      EXPECT_EQ((co_await recovered.kv->get("revocations-read")).has_value(), !is_newest);
+      for (const std::string& key : keys_of(is_newest ? 2 : 1)) bucket.damage(key);
+      for (int recovery = 0; recovery < 2; ++recovery) {
+        const Keeper recovered(world, *store);
+        co_await sleep_for(10min);
+        EXPECT_EQ((co_await recovered.kv->get("revocations-read")).has_value(), !is_newest);
+      }
     });
   }
 }
 
-// Two are revoked, and etcd is recovered. `harm` comes in between, if there is a trigger.
-void expect_revocation_to_be_forgotten(const std::function<void(sim::SimStore&, Unlisted&)>& harm) {
-  expect_known_issue("is_revoked", [&](bool is_harmed) {
+// Two are revoked, and etcd is recovered. `harm` comes in between, once to one object of a list, with no disk
+// left, and once to both.
+void expect_revocation_to_hold(
+    int number, const std::function<void(sim::SimStore&, Unlisted&, const std::string&)>& harm) {
+  for (const bool has_disk : {false, true}) {
+    SCOPED_TRACE(has_disk);
     sim::World world;
     sim::SimStore bucket(world);
+    sim::SimDisk disk(world);
     world.run([&]() -> Task<> {
       const auto direct = bucket.attach();
       Unlisted store(*direct);
       store.fails = false;
       {
         Keeper first(world, store);
+        Scope keeping;
+        keeping.spawn(keep_revocations_on(disk, *first.kv, first.known, "A"));
         co_await first.revoke("1");
         co_await first.revoke("2");
+        co_await sleep_for(1s);
       }
-      if (is_harmed) harm(bucket, store);
-      const Keeper recovered(world, store);
+      harm(bucket, store, keys_of(number)[0]);
+      if (has_disk) harm(bucket, store, keys_of(number)[1]);
+      Keeper recovered(world, store);
+      Scope keeping;
+      if (has_disk) keeping.spawn(keep_revocations_on(disk, *recovered.kv, recovered.known, "A"));
       co_await sleep_for(10min);
       EXPECT_TRUE(co_await recovered.is_revoked("2"));
     });
-  });
+  }
 }
 
-TEST(KnownIssue, OneLostObjectForgetsEveryRevocation) {
-  expect_revocation_to_be_forgotten(
-      [](sim::SimStore& bucket, Unlisted&) { bucket.objects().erase(std::prev(bucket.objects().end())); });
+TEST(RevocationArchive, OutlastsTheLossOfTheNewestList) {
+  expect_revocation_to_hold(2, [](auto& bucket, auto&, auto& key) { bucket.objects().erase(key); });
 }
 
-TEST(KnownIssue, WithheldRevocationListIsNeverReadAgain) {
-  expect_revocation_to_be_forgotten([](sim::SimStore& bucket, Unlisted&) {
-    bucket.faults().archived.insert(bucket.objects().rbegin()->first);
-  });
+TEST(RevocationArchive, OutlastsANewestListThatIsWithheld) {
+  expect_revocation_to_hold(2, [](auto& bucket, auto&, auto& key) { bucket.faults().archived.insert(key); });
 }
 
-TEST(KnownIssue, FailingListingsStopRevocations) {
-  expect_revocation_to_be_forgotten([](sim::SimStore& bucket, Unlisted& store) {
-    bucket.objects().erase(bucket.objects().begin());
+TEST(RevocationArchive, OutlastsALostListWhileListingsFail) {
+  expect_revocation_to_hold(1, [](auto& bucket, auto& store, auto& key) {
+    bucket.objects().erase(key);
     store.fails = true;
   });
 }

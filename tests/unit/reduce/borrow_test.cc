@@ -63,6 +63,19 @@ TEST_F(BorrowTest, DuplicatesOfOtherNodesNeedNoAllowanceAndAreAwaited) {
   });
 }
 
+TEST_F(BorrowTest, DuplicatesAreAwaitedWhileAnswersComeAndNoLonger) {
+  world_.run([&]() -> Task<> {
+    co_await store_frames();
+    bucket_.faults().least = bucket_.faults().most = 2s;
+    EXPECT_EQ(co_await borrowed(4 * kMiB, 1us), kStored / kMiB);
+
+    bucket_.faults().least = bucket_.faults().most = 1min;
+    const Instant began = now();
+    EXPECT_EQ(co_await borrowed(4 * kMiB, 1us), 0);
+    EXPECT_LT(now() - began, 4s);
+  });
+}
+
 TEST_F(BorrowTest, LaterBatchesDoNotWaitBehindASlowStore) {
   world_.run([&]() -> Task<> {
     const HostWrite known = write_at(0, noise(kMiB, 1));

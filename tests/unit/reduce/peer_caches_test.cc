@@ -115,6 +115,15 @@ TEST_F(PeerCachesTest, APageWhoseEveryRowChangedIsLentByItsAddress) {
   });
 }
 
+TEST_F(PeerCachesTest, WhatALenderLeavesOutIsBorrowedFromTheStore) {
+  run([&]() -> Task<> {
+    co_await ship(*nodes_[0]->reducer, {write_at(0, table_)});
+    co_await sleep_for(5s);
+    for (size_t flips = 0; flips < 100; ++flips) disks_[0].flip_bit();
+    EXPECT_LT((co_await ship(*nodes_[2]->reducer, {write_at(0, table_)})).uploaded, kCheap);
+  });
+}
+
 TEST_F(PeerCachesTest, ADeadLeadersSlicesComeFromTheNextNode) {
   run([&]() -> Task<> {
     for (int i = 0; i < 3; ++i) co_await visit(0);

@@ -24,5 +24,15 @@ TEST(Drills, AQuickOneByHandLeavesTheScheduledOneItsTime) {
   });
 }
 
+TEST(Drills, AnotherGroupOfThatNameDoesNotGetTheResult) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const GroupId id = (co_await site.admin.locate("g", kPatience)).group.id;
+    EXPECT_EQ(co_await failure_of(record(site, {.group = id + 1})), ErrorCode::kNotFound);
+    EXPECT_TRUE((co_await site.admin.call_any(DrillsRequest{}, kPatience)).empty());
+    EXPECT_EQ((co_await record(site, {.group = id})).group, id);
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig

@@ -1,4 +1,5 @@
 #include "node/admin/report.h"
+#include "node/catalogue/records.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -34,6 +35,16 @@ TEST(Lag, IsTheAgeOfTheOldestUnshippedWriteThroughAnOutage) {
   });
 }
 
+TEST(Lag, IsUnknownInTimeWhileANewLeaderReadsASlowStore) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    store.faults().least = store.faults().most = 2s;
+    co_await site.create("g");
+    const ShipStatus status = co_await site.admin.call_leader("g", ShipStatusRequest{}, 4s);
+    EXPECT_EQ(status.lag, std::nullopt);
+    EXPECT_EQ(status.trouble, "");
+  });
+}
+
 TEST(Lag, IsUnknownToANewLeaderThatCannotReachTheStore) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
@@ -56,6 +67,30 @@ TEST(Lag, OfAnUnshippedWriteIsKnownThroughAFailoverInAnOutage) {
     co_await sleep_for(10s);
     site.kill(co_await site.leader("g"));
     co_await sleep_for(60s);
+    const double reported = co_await lag(site);
+    EXPECT_NEAR(reported, to_seconds(now() - saved), 1);
+  });
+}
+
+TEST(Lag, IsKnownThroughAFailoverThoughTheOutageCutACommitShort) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    co_await sleep_for(100s);
+    const auto etcd = site.kv.attach();
+    const NodeName leader = co_await site.leader("g");
+    store.faults().least = store.faults().most = 400ms;
+    co_await site.write("g", 0, "x");
+    const Instant saved = now();
+    const Timestamp written = (co_await site.point("g")).time - 1s;
+    while ((co_await load<CatalogueRecord>(*etcd, catalogue_key("g"))).value.catalogue.last_change < written)
+      co_await sleep_for(10ms);
+    store.faults().down = true;
+    site.kill(leader);
+    co_await sleep_for(30s);
+    EXPECT_EQ((co_await site.status("g")).lag, std::nullopt);  // The store may have everything.
+    co_await site.write("g", 0, "y");
+    co_await sleep_for(30s);
     const double reported = co_await lag(site);
     EXPECT_NEAR(reported, to_seconds(now() - saved), 1);
   });

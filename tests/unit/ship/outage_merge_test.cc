@@ -50,6 +50,37 @@ TEST(OutageMerge, AFloodOfNewGapsCostsNoThinnedPoint) {
   EXPECT_EQ(find_outage(state.gaps, point), nullptr);
 }
 
+TEST(OutageMerge, StretchesOfDoubtAreJoinedOnlyWhereNothingIsKept) {
+  GroupState state = with_gaps(0);
+  std::vector<Timestamp> between;
+  const auto add = [&](RecordKind kind, Duration after, uint64_t offset = 0) {
+    Record record = make_record(kind, encode(Checked{}));
+    record.position = state.position + 1;
+    record.time = state.time + after;
+    record.volume = {1};
+    record.offset = offset;
+    state.apply(record);
+  };
+  while (between.size() < kOutagesListedExactly + 50) {
+    between.push_back(state.time + 500ms);
+    state.volumes.at({1}).may_start_alone = true;
+    state.volumes.at({1}).clean_at = state.time + 1s;
+    add(RecordKind::kChecked, 4s, (state.time + 1s).time_since_epoch().count());
+  }
+  const auto count_doubted = [&](const std::vector<Outage>& stretches) {
+    return std::ranges::count_if(between, [&](Timestamp time) { return find_outage(stretches, time); });
+  };
+  EXPECT_FALSE(merge_outages(state, {}, {}));
+  EXPECT_EQ(count_doubted(state.unproven) + count_doubted(state.suspect), 0);
+  const std::vector named = {between[1]};
+  EXPECT_TRUE(merge_outages(state, {between[60]}, named));
+  for (const std::vector<Outage>& stretches : {state.unproven, state.suspect}) {
+    EXPECT_EQ(stretches.size(), kOutagesListedExactly);
+    EXPECT_EQ(find_outage(stretches, between[1]), nullptr);
+    EXPECT_EQ(find_outage(stretches, between[60]), nullptr);
+  }
+}
+
 TEST(OutageMerge, AtTheLimitTheNewestGapStaysOpenUntilOthersAreMerged) {
   GroupState state = with_gaps(kMaxOutages - 1);
   for (const RecordKind kind :

@@ -49,7 +49,9 @@ TEST(Revocation, AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn) {
     co_await site.admin.call_any(RecordCertificateRequest{pem}, kPatience);
     co_await site.admin.rpc().call("n1:1", RevokeRequest{"bob"}, kPatience);
     for (const auto& [name, machine] : site.machines) site.kill(name);
-    store.faults().archived.insert(store.objects().lower_bound("revocations/")->first);
+    for (const auto& [key, content] : store.objects()) {
+      if (key.starts_with("revocations/")) store.faults().archived.insert(key);
+    }
 
     Site recovered(world, store);
     co_await sleep_for(3s);
@@ -59,8 +61,11 @@ TEST(Revocation, AListThatIsWithheldAfterARecoveryLetsNoUnlistedPersonIn) {
     co_await sleep_for(10s);
     EXPECT_TRUE(list.is_shut_out(bob));
     EXPECT_FALSE(list.is_shut_out({Role::kAdmin, "founder", "CD", Timestamp::max()}));
+    const auto kv = recovered.kv.attach("admin");
+    EXPECT_NE(co_await load_doubt_of_revocations(*kv), "");
     store.faults().archived.clear();
     co_await sleep_for(10s);
+    EXPECT_EQ(co_await load_doubt_of_revocations(*kv), "");
     EXPECT_TRUE(list.is_shut_out(bob));
     EXPECT_FALSE(list.is_shut_out(carol));
     recovered.kill("n1");

@@ -128,6 +128,18 @@ class Witnesses {
     co_return (co_await state()).time;
   }
 
+  // Another host, with the same clock as the first, writes to the group for so long.
+  Task<> work_beside(Duration span) {
+    const auto network = site_.network.attach({Role::kHost, "second"});
+    RpcClient rpc(*network);
+    ClusterClient client(rpc, {"n1:1", "n2:1", "n3:1"});
+    const AttachRequest request{.volume = "w", .size = kVolumeSize, .session = {1}};
+    Attachment attachment(client, co_await client.call_leader("g", request, kPatience));
+    co_await attachment.wait_until_saved(attachment.append(make_record(RecordKind::kSynced)));
+    for (const Instant end = now() + span; now() < end; co_await work(1s))
+      co_await attachment.wait_until_saved(attachment.append(make_write(0, Bytes(noise(100, 1)))));
+  }
+
   // The nodes start with these clocks, and the group is made under them.
   Task<> begin(Errors errors = {}) {
     co_await restart_with(errors);
@@ -282,6 +294,36 @@ TEST(StoreClock, ClearsATimeThatOnlyAWrongHostDisputes) {
       }
     });
   }
+}
+
+TEST(StoreClock, DoesNotOutvoteSeveralHosts) {
+  for (const Duration error : {-5000ms, -900ms, 900ms, 5000ms}) {
+    SCOPED_TRACE(to_seconds(error));
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin({.nodes = error, .store = error});
+      const Timestamp before = co_await test.work();
+      co_await test.work_beside(20s);
+      const Timestamp during = (co_await test.state()).time - 10s;
+      co_await test.work(2min);  // The second host's word still counts.
+      for (const Timestamp time : {before, during}) {
+        EXPECT_TRUE(co_await test.refuses(time));
+        EXPECT_FALSE((co_await test.ask_for(time)).is_served);
+      }
+      EXPECT_TRUE((co_await test.ask_for(Latest{})).is_exact);
+    });
+  }
+}
+
+TEST(StoreClock, ClearsTheTimesThatSeveralHostsDisputedOnceTheyAreMended) {
+  with_witnesses([](Witnesses& test) -> Task<> {
+    co_await test.begin({.host = 5s});
+    co_await test.work_beside(20s);
+    const Timestamp during = (co_await test.state()).time - 10s;
+    EXPECT_TRUE(co_await test.refuses(during));
+    test.step_to({});
+    co_await test.work();
+    EXPECT_TRUE((co_await test.ask_for(during)).is_exact);
+  });
 }
 
 TEST(StoreClock, ClearsEachTimeBesideAHostWhoseClockKeepsStepping) {

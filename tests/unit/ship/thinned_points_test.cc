@@ -43,6 +43,52 @@ Task<> lose_the_list(Site& site, sim::SimStore& store) {
   EXPECT_EQ((co_await site.check()).damage.size(), 1);
 }
 
+Task<> lose_the_copy(Site& site) {
+  const auto etcd = site.kv.attach();
+  for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
+    co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+}
+
+TEST(ThinnedPoints, AListThatIsLostWithItsCopyNamesNoMomentThatAnEarlierPolicyHasDropped) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const KnownPoint pinned = co_await make_thinned_history(site);
+    co_await set_policy(site, {.keep_all = 2s, .keep = {{1s, 1h}}});
+    for (uint64_t seed = 20; seed <= 24; ++seed) {
+      co_await site.fill("g", seed);
+      co_await sleep_for(2s);
+      co_await site.collect();
+    }
+    co_await sleep_for(6s);
+    const Retention before = co_await retention_of(site, store);
+    co_await lose_the_copy(site);
+    co_await lose_the_list(site, store);
+    const Retention after = co_await retention_of(site, store);
+    EXPECT_TRUE(std::ranges::includes(before.points, after.points));
+    EXPECT_EQ(after.points.back(), before.points.back());
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    co_await site.expect_exact(pinned);
+  });
+}
+
+TEST(ThinnedPoints, AListThatIsOnlyRefusedIsNotWorkedOutAnewUntilItIsDeleted) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const KnownPoint unpinned = co_await make_thinned_history(site);
+    co_await site.admin.call_leader("g", PinBookmarkRequest{.name = "b", .pinned = false}, kPatience);
+    co_await sleep_for(6s);
+    co_await lose_the_copy(site);
+    const std::string key = timeline_key((co_await catalogue_of(site)).timeline.points.value());
+    store.faults().archived.insert(key);
+    EXPECT_TRUE((co_await site.check()).damage.at(0).spoils.at(0).is_unhealed);
+    co_await site.expect_exact(co_await site.fill("g", 30));
+    store.faults().archived.clear();
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    co_await site.expect_exact(unpinned);
+
+    co_await lose_the_list(site, store);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
+}
+
 TEST(ThinnedPoints, ALostListComesBackAsItWasThoughThePolicyHasChanged) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const KnownPoint pinned = co_await make_thinned_history(site);
@@ -62,9 +108,7 @@ TEST(ThinnedPoints, AListThatEtcdHasNoCopyOfKeepsThePinsThoughKeepAllHasGrown) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const KnownPoint pinned = co_await make_thinned_history(site);
     co_await set_policy(site, {.keep_all = 72h, .keep = {}});
-    const auto etcd = site.kv.attach();
-    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
-      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await lose_the_copy(site);
     co_await lose_the_list(site, store);
     co_await site.collect();
     co_await site.expect_exact(pinned);
@@ -77,9 +121,7 @@ TEST(ThinnedPoints, ANewLeaderCopiesAListThatEtcdLacks) {
     co_await make_thinned_history(site);
     const Retention before = co_await retention_of(site, store);
     co_await set_policy(site, {.keep_all = 2s, .keep = {{1s, 1h}}});
-    const auto etcd = site.kv.attach();
-    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
-      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await lose_the_copy(site);
     co_await site.restart_each();
     co_await sleep_for(15s);
     co_await lose_the_list(site, store);
@@ -98,14 +140,32 @@ TEST(ThinnedPoints, AListThatIsTooLongForEtcdComesBackAsItWas) {
     const auto direct = store.attach();
     co_await put_value({*direct, site.key}, (co_await catalogue_of(site)).timeline.points.value(),
                        before.points);
-    const auto etcd = site.kv.attach();
-    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
-      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await lose_the_copy(site);
     co_await site.restart_each();
     co_await sleep_for(15s);
     co_await lose_the_list(site, store);
     EXPECT_TRUE(co_await retention_of(site, store) == before);
   });
+}
+
+TEST(Policy, AChangeReachesTheStoreWithinSeconds) {
+  for (const bool has_writes : {false, true}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.fill("g", 1);
+      const auto etcd = site.kv.attach();
+      const auto direct = store.attach();
+      for (const int days : {10, 20, 30}) {
+        co_await sleep_for(10min + 7s);
+        if (has_writes) co_await site.write("g", 0, "x");
+        auto [group, revision] = co_await load<GroupInfo>(*etcd, group_key("g"));
+        group.policy.keep_all = days * 24h;
+        co_await replace(*etcd, group_key("g"), revision, group);
+        co_await sleep_for(3s);
+        EXPECT_TRUE((co_await find_catalogue({*direct, site.key}, "g")).group.policy == group.policy);
+      }
+    });
+  }
 }
 
 TEST(ThinnedPoints, PinningNeedsNoStore) {

@@ -1,4 +1,6 @@
 // A request that a node has held up changes nothing once a later command has run.
+#include "host/splitter/announcer.h"
+#include "node/admin/host_register.h"
 #include "node/history/drills.h"
 #include "unit/ship/rig.h"
 
@@ -44,6 +46,27 @@ TEST(Warrants, ALateDeletionOrDrillChangesNothing) {
     });
     EXPECT_EQ((co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size(), 1);
     EXPECT_TRUE((co_await site.admin.call_any(DrillsRequest{}, kPatience)).empty());
+  });
+}
+
+TEST(Warrants, ALateAnnouncementUndoesNoLaterOne) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto network = site.network.attach({Role::kHost, "db"});
+    RpcClient rpc(*network);
+    ClusterClient client(rpc, {"n1:1", "n2:1", "n3:1"});
+    splitter::Announcer announcer(client, "1", {"g/v"});
+    Gate gate;
+    site.hook = gate.before("commit hosts/");
+    announcer.begin();
+    co_await gate.reached();
+    site.hook = {};
+    announcer.note_failure("g/v", "its disk has failed");
+    co_await sleep_for(30s);
+    gate.open();
+    co_await sleep_for(5s);
+    const auto hosts = co_await site.admin.call_any(ListHostsRequest{}, kPatience);
+    EXPECT_EQ(hosts.at(0).record.announcement.volumes.at("g/v"), "its disk has failed");
   });
 }
 

@@ -1,5 +1,6 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
+#include "host/splitter/overwritten.h"
 #include "node/log/placement.h"
 #include "unit/splitter/unproven.h"
 
@@ -199,6 +200,51 @@ TEST(Blackout, HonestMomentsStayUnprovenPointsIfBytesAreCopiedOrOverwrittenUnsee
       EXPECT_THAT(state.withheld, IsEmpty());
       EXPECT_NE(find_outage(state.unproven, moment), nullptr);
       EXPECT_TRUE(co_await site.estate.restore(moment) == held);
+    });
+  }
+}
+
+// A start takes a sum, and a second blackout takes its position before the host has a saved write to miss.
+TEST(Blackout, AComparisonEndsThoughTheLogHasLostThePositionOfASum) {
+  for (const bool is_lost : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      const Position skipped = (co_await site.estate.state()).position + 1'000'000;
+      co_await write_after_a_lost_write(site, false);
+      const Position last = (co_await site.estate.state()).position;
+      EXPECT_GT(last, skipped);
+      site.host.kill();
+      Overwritten sums(site.host.state, "g@v.note.overwritten");
+      const std::vector<Overwritten::Sum> wanted{{is_lost ? skipped : last, kFirst}};
+      co_await sums.add(*site.host.primary, wanted);
+      co_await site.host.start();
+      site.estate.store.faults().down = false;
+      co_await sleep_for(3min);
+      EXPECT_FALSE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
+    });
+  }
+}
+
+TEST(Blackout, AComparisonOutwaitsObjectsThatAreAwayButNotThoseThatAreLost) {
+  for (const bool come_back : {true, false}) {
+    at_site([&](Site& site) -> Task<> {
+      const Timestamp moment = co_await write_after_a_lost_write(site, false);
+      co_await site.write(kFirst);
+      std::map<std::string, Bytes>& objects = site.estate.store.objects();
+      const std::map<std::string, Bytes> all = objects;
+      std::erase_if(objects,
+                    [](const auto& object) { return object.first.find("packs/") != std::string::npos; });
+      for (auto& [name, machine] : site.estate.machines) {
+        machine.node.reset();
+        machine.index.wipe();  // With its cache of uploads.
+      }
+      co_await site.restart_nodes();
+      site.estate.store.faults().down = false;
+      co_await sleep_for(90s);
+      if (come_back) objects.insert(all.begin(), all.end());
+      co_await sleep_for(5min);
+      const GroupState state = co_await site.estate.state();
+      EXPECT_FALSE(state.volumes.begin()->second.rechecked_since);
+      EXPECT_EQ(find_outage(state.unproven, moment) == nullptr, come_back);
     });
   }
 }

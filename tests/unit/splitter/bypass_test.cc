@@ -371,6 +371,70 @@ TEST(KnownIssue, AMachineThatHasFailedOverIsBypassedBesideANewcomer) {
   });
 }
 
+TEST(Bypass, IsNotServedOnceItsHostHasGoneBackToBeforeIt) {
+  for (const auto crash : {&TestHost::power_cut, &TestHost::kill}) {
+    simulate([=](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      co_await host.scribble(1);
+      const Timestamp before = co_await Estate::moment();
+      co_await sleep_for(2s);
+      const auto state = host.state.take_copy();
+      const auto primary = host.primary->take_copy();
+      co_await cut_off_and_bypass(host);
+      co_await sleep_for(3s);
+      const Timestamp inside = co_await Estate::moment();
+      (host.*crash)();
+      host.state.put_back(state);
+      host.primary->put_back(primary);
+      estate.network.heal();
+      co_await host.protect();
+      co_await sleep_for(20s);
+      EXPECT_EQ(co_await failure_of(ask_for(estate, inside)), ErrorCode::kInGap);
+      EXPECT_TRUE((co_await ask_for(estate, before)).content == host.primary->content());
+      EXPECT_TRUE((co_await ask_for(estate, co_await Estate::moment())).content == host.primary->content());
+    });
+  }
+}
+
+TEST(Bypass, NorIsItIfThatHostComesBackWithANewVolume) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        co_await host.protect();
+        co_await sleep_for(2s);
+        const auto state = host.state.take_copy();
+        const auto primary = host.primary->take_copy();
+        co_await cut_off_and_bypass(host);
+        co_await sleep_for(3s);
+        const Timestamp inside = co_await Estate::moment();
+        host.power_cut();
+        host.state.put_back(state);
+        host.primary->put_back(primary);
+        host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB);
+        estate.network.heal();
+        co_await host.protect();
+        co_await sleep_for(20s);
+        EXPECT_EQ(co_await failure_of(ask_for(estate, inside)), ErrorCode::kInGap);
+      },
+      {}, 8);
+}
+
+TEST(Bypass, ThatWasReportedCostsALaterCrashNoMoment) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await cut_off_and_bypass(host);
+    estate.network.heal();
+    co_await sleep_for(30s);
+    host.kill();
+    co_await sleep_for(5s);
+    const Timestamp silent = co_await Estate::moment();
+    co_await host.protect();
+    EXPECT_TRUE((co_await ask_for(estate, silent)).content == host.primary->content());
+  });
+}
+
 TEST(Bypass, ASilentHostsMomentsAreRefusedUntilItHasVouched) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -378,7 +442,7 @@ TEST(Bypass, ASilentHostsMomentsAreRefusedUntilItHasVouched) {
     const Timestamp before = co_await Estate::moment();
     EXPECT_THAT(co_await warnings_at(estate, before), IsEmpty());
     co_await host.scribble(1);
-    host.power_cut();
+    host.kill();
     co_await sleep_for(3s);
     const Timestamp silent = co_await Estate::moment();
     EXPECT_TRUE(co_await restore_unproven(estate, silent) == host.primary->content());

@@ -1,9 +1,11 @@
 // The comparison of a primary with the checksums of its history.
 #include <random>
+#include <unordered_map>
 
 #include "estate.h"
 #include "host/splitter/recheck.h"
 #include "stored/pack/pack_file.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -52,6 +54,66 @@ Task<> compare(Estate& estate, TestHost& host) {
   const Timestamp asked = co_await Estate::moment();
   co_await restart_and_ask(host);
   while ((co_await volume_state(estate)).compared_at < asked) co_await sleep_for(1s);
+}
+
+// Two pages that have the same piece_checksum().
+std::pair<Bytes, Bytes> colliding_pages() {
+  const auto page = [](uint32_t number) { return fmt::format("{:<4096}", number); };
+  std::unordered_map<uint32_t, uint32_t> seen;
+  for (uint32_t number = 0;; ++number) {
+    const auto [other, is_new] = seen.emplace(piece_checksum(as_view(page(number))), number);
+    if (!is_new) return {Bytes(page(other->second)), Bytes(page(number))};
+  }
+}
+
+// A page of the primary silently becomes one with the same 32 bits.
+void with_a_collision(const std::function<Task<>(Estate&, TestHost&)>& story) {
+  static const auto kPages = colliding_pages();
+  const auto body = [&](Estate& estate) -> Task<> {
+    TestHost host(estate, kAgedSize);
+    co_await host.protect();
+    co_await host.volume().write(kQuiet, kPages.first);
+    for (uint64_t page = 0; page < 64; ++page)  // So that the splitter no longer watches that one.
+      co_await host.volume().write(page * 8 * kKiB, estate.noise(4 * kKiB));
+    co_await estate.ship();
+    host.primary->tamper(make_write(kQuiet, kPages.second), sim::SimPrimary::Trace::kNone);
+    co_await story(estate, host);
+  };
+  simulate(body, {}, 1);
+}
+
+void compare_a_collision(bool is_alone) {
+  with_a_collision([&](Estate& estate, TestHost& host) -> Task<> {
+    if (!is_alone)
+      host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(4)), sim::SimPrimary::Trace::kNone);
+    co_await compare(estate, host);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Comparison, FindsAChanceMatchAmongOtherDifferences) { compare_a_collision(false); }
+
+TEST(KnownIssue, ComparisonsRestOn32Bits) { expect_known_issue("history differs", compare_a_collision); }
+
+TEST(Comparison, OfAnotherDiskFindsAChanceMatch) {
+  for (const uint64_t checked_first : {kAgedSize, 4 * kKiB}) {
+    with_a_collision([&](Estate& estate, TestHost& host) -> Task<> {
+      co_await host.stop();
+      TestHost next(estate, kAgedSize);
+      next.primary->tamper(make_write(0, host.primary->content()));
+      next.options = {.claims = {{"g", "latest"}}, .checked_first = checked_first};
+      const auto refusal = co_await failure_of(next.start());
+      co_await sleep_for(1min);
+      EXPECT_TRUE(refusal == ErrorCode::kUsage || (co_await volume_state(estate)).disk.wrong);
+    });
+  }
+}
+
+TEST(Verify, FindsAChanceMatch) {
+  with_a_collision([](Estate& estate, TestHost&) -> Task<> {
+    const Order verify{.kind = OrderKind::kVerify};
+    EXPECT_GT((co_await estate.order(verify)).bytes, 0);
+  });
 }
 
 TEST(Comparison, OfAnAgedVolumeDownloadsLittleAndFindsNothing) {

@@ -64,6 +64,27 @@ TEST(ExactOrRefused, ABypassThatIsNeverReportedLeavesLatestAndNoLaterMoment) {
   });
 }
 
+TEST(ExactOrRefused, LatestKeepsItsWarningThoughWhatHeldItBackEndsWhileItIsRead) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        co_await host.protect();
+        host.cut_off();
+        co_await sleep_for(20s);
+        Archive archive({*estate.admin_store, {}}, 8 * kMiB);
+        Source source(archive, "g", &estate.admin);
+        const Timestamp time = co_await resolve_point(source, Latest{});
+        const Caveats at_first = caveats_of(source, Latest{}, time);
+        EXPECT_TRUE(at_first.is_held_back);
+        estate.network.heal();
+        co_await sleep_for(20s);
+        co_await source.status();
+        EXPECT_EQ(caveats_of(source, Latest{}, time).warnings, at_first.warnings);
+        EXPECT_FALSE(caveats_of(source, Latest{}, co_await resolve_point(source, Latest{})).is_held_back);
+      },
+      kGapPolicy);
+}
+
 TEST(ExactOrRefused, AnOldBypassTakesNothingFromTheHostThatWentOn) {
   simulate([](Estate& estate) -> Task<> {
     TestHost first(estate);
@@ -106,7 +127,7 @@ TEST(ExactOrRefused, APowerCutOfEverythingLeavesEverySavedWriteAnExactPoint) {
   });
 }
 
-TEST(ExactOrRefused, MomentsDuringACheckAreExactUntilSomethingUncheckedIsRead) {
+TEST(ExactOrRefused, MomentsDuringACheckAreExact) {
   for (const bool is_verified : {false, true}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost host(estate);
@@ -122,14 +143,13 @@ TEST(ExactOrRefused, MomentsDuringACheckAreExactUntilSomethingUncheckedIsRead) {
       co_await host.start();
       co_await host.volume().write(0, estate.noise(4 * kKiB));
       co_await host.volume().read(0, 4 * kKiB);
-      const Bytes before_the_read = host.primary->content();
       co_await host.volume().read(kSize / 2, 4 * kKiB);
       co_await host.volume().write(0, estate.noise(4 * kKiB));
       host.kill();
       EXPECT_TRUE((co_await estate.state()).volumes.begin()->second.unchecked_since);
       const Given latest = co_await ask_for(estate, Latest{});
-      EXPECT_TRUE(latest.content == (is_verified ? host.primary->content() : before_the_read));
-      EXPECT_EQ(latest.caveats.is_held_back, !is_verified);
+      EXPECT_TRUE(latest.content == host.primary->content());
+      EXPECT_FALSE(latest.caveats.is_held_back);
     });
   }
 }

@@ -126,6 +126,40 @@ TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
   });
 }
 
+TEST(Gap, AHostThatHasHeardOfAMoveDoesNotStartAlone) {
+  for (const bool was_serving : {false, true}) {
+    simulate_gap_group([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      if (!was_serving) host.kill();
+      const ReassignVolumeRequest move{.volume = "v", .host = "other"};
+      co_await estate.admin.call_leader("g", move, 30s);
+      EXPECT_TRUE(co_await failure_of(was_serving ? host.wait_for_failure() : host.start()));
+      host.kill();
+      host.cut_off();
+      EXPECT_EQ(co_await failure_of(with_timeout(1min, "the start", host.start())), ErrorCode::kUnavailable);
+    });
+  }
+}
+
+TEST(Gap, AHostWhoseRetiredVolumeIsAnothersNowDoesNotPassThrough) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Session session = (co_await estate.state()).volumes.begin()->second.session;
+    const ReassignVolumeRequest retire{.volume = "v", .keeps_serving = session};
+    co_await estate.admin.call_leader("g", retire, 30s);
+    co_await sleep_for(30s);
+    co_await host.stop();
+    TestHost other(estate, kSize, "other");
+    co_await other.start();
+    EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kDenied);
+    host.kill();
+    host.cut_off();
+    EXPECT_EQ(co_await failure_of(with_timeout(1min, "the start", host.start())), ErrorCode::kUnavailable);
+  });
+}
+
 TEST(Gap, APowerCutWhileComingBackLosesNoAcknowledgedWrite) {
   simulate_gap_group([](Estate& estate) -> Task<> {
     TestHost host(estate);

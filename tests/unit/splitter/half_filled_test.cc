@@ -1,7 +1,9 @@
 // A disk is written only if it is as a fill left it, and is served only once it has been judged.
 #include "node/admin/messages.h"
+#include "node/history/origins.h"
 #include "origin_rig.h"
 #include "rollback_rig.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -136,6 +138,49 @@ TEST(HalfFilled, ADeviceIsFilledAroundWhatAnotherProgramWrote) {
   simulate(body, {}, 1);
 }
 
+// The held fill has begun at that offset.
+void expect_kept_where_the_fill_was_cut(char byte) {
+  const auto body = [&](Estate& estate) -> Task<> {
+    co_await make_history(estate);
+    NewHost host(estate);
+    host.primary = std::make_unique<HeldDevice>(estate.world, kSize, host.is_held);
+    co_await host.start();
+    co_await sleep_for(5s);
+    host.kill();
+    const Bytes foreign(std::string(9, byte));
+    host.primary->tamper(make_write(kFar, foreign), sim::SimPrimary::Trace::kNone);
+    host.is_held = false;
+    co_await host.start();
+    co_await sleep_for(1min);
+    EXPECT_TRUE(host.primary->peek({kFar, 9}) == foreign) << "its bytes are overwritten";
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, AnotherProgramsDataStaysWhereADevicesFillWasCutShort) {
+  expect_kept_where_the_fill_was_cut('x');
+}
+
+TEST(KnownIssue, AFillOverwritesWhatItCannotTell) {
+  expect_known_issue("its bytes are overwritten",
+                     [](bool are_zeros) { expect_kept_where_the_fill_was_cut(are_zeros ? '\0' : 'x'); });
+}
+
+TEST(HalfFilled, ADeviceTakesWhatItsFillWroteBeforeAPowerCutForItsOwn) {
+  simulate([](Estate& estate) -> Task<> {
+    const Bytes then = co_await make_history(estate);
+    NewHost host(estate);
+    host.primary = std::make_unique<HeldDevice>(estate.world, kSize, host.is_held);
+    co_await host.start();
+    host.power_cut();
+    host.primary->tamper(make_write(kFar, then.slice(kFar, 5000)), sim::SimPrimary::Trace::kNone);
+    host.is_held = false;
+    co_await host.start();
+    co_await with_timeout(1min, "the fill", wait_until_whole(estate));
+    EXPECT_TRUE(host.primary->content() == then);
+  });
+}
+
 TEST(HalfFilled, ADeviceThatHasGrownGoesOnAfterACleanStop) {
   const auto body = [](Estate& estate) -> Task<> {
     const Bytes then = co_await make_history(estate);
@@ -208,6 +253,29 @@ TEST(HalfFilled, ACloneThatIsMadeAnewWaitsOutAnOutageAndIsNeverServedEmpty) {
     estate.network.heal();
     co_await started.get();
     EXPECT_TRUE(co_await host.volume().read(0, kSize) == then);
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, AGapOverItsPointIsReportedAfterAMove) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost source(estate);
+    co_await source.protect();
+    co_await source.stop();
+    co_await sleep_for(1s);
+    source.primary->tamper(make_write(0, estate.noise(9)));
+    co_await sleep_for(1s);
+    co_await bookmark(estate, "then");
+    CloneHost clone(estate);
+    co_await clone.create_group();
+    co_await clone.start();
+    co_await clone.stop();
+    const ReassignVolumeRequest move{.volume = "v", .host = "other"};
+    co_await estate.admin.call_leader("c", move, 30s);
+    const JudgeFillsRequest judge{"c"};
+    co_await estate.admin.call_any(judge, 30s);
+    co_await source.protect();
+    EXPECT_EQ(co_await failure_of(estate.admin.call_any(judge, 30s)), ErrorCode::kInGap);
   };
   simulate(body, {}, 1);
 }

@@ -1,4 +1,5 @@
 #include "unit/splitter/unproven.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -31,6 +32,30 @@ TEST(ExactOrRefused, TheLabelOfAWriteThatArrivesInABypassIsNoExactTime) {
       },
       {}, 6);
   EXPECT_GT(late, 0);
+}
+
+TEST(KnownIssue, LatestIsDatedInsideABypassIfItsLastWriteArrivedLate) {
+  expect_known_issue("latest is dated after a write that it lacks", [](bool arrives_late) {
+    simulate(
+        [&](Estate& estate) -> Task<> {
+          TestHost host(estate);
+          co_await host.protect();
+          co_await sleep_for(1s);
+          host.cut_off();
+          Scope writing;
+          writing.spawn(host.scribble(1));
+          EXPECT_EQ((co_await host.bypass()).at("g").kind, BypassOutcome::Kind::kBypassed);
+          co_await writing.join();
+          co_await host.scribble(3);
+          const Timestamp inside = co_await Estate::moment();
+          host.power_cut();
+          if (arrives_late) estate.network.heal();
+          co_await sleep_for(5s);
+          EXPECT_LT((co_await ask_for(estate, Latest{})).time, inside)
+              << "latest is dated after a write that it lacks";
+        },
+        {}, 6);
+  });
 }
 
 }  // namespace

@@ -295,7 +295,7 @@ TEST(Lineage, ADiskThatLostItsStateDirectoryWaitsForTheStoreAndPassesIfItEqualsL
 }
 
 // Its splitter was killed, so `latest` is the last moment that it has vouched for.
-TEST(Lineage, ARestoreOfLatestPassesThoughTheLogHasLaterWrites) {
+TEST(Lineage, ARestoreOfALatestThatLacksSavedWritesNeedsItsFrom) {
   const auto body = [](Estate& estate) -> Task<> {
     TestHost first(estate);
     co_await first.protect();
@@ -305,6 +305,16 @@ TEST(Lineage, ARestoreOfLatestPassesThoughTheLogHasLaterWrites) {
     EXPECT_FALSE(latest == first.primary->content());
     TestHost second(estate);
     give_disk(estate, second, latest);
+    std::string refusal;
+    try {
+      co_await second.start();
+    } catch (const Error& error) {
+      refusal = error.what();
+    }
+    second.kill();
+    EXPECT_THAT(refusal, testing::HasSubstr("`--from g/v@position:"));
+    const size_t point = refusal.rfind('@') + 1;
+    second.options.claims["g/v"] = refusal.substr(point, refusal.rfind('`') - point);
     co_await work_and_stop(second);
   };
   simulate(body, kGapPolicy);

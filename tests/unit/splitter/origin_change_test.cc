@@ -2,6 +2,7 @@
 #include "base/util/units.h"
 #include "origin_rig.h"
 #include "rollback_rig.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -49,6 +50,20 @@ TEST(OriginChange, NoPointHasOneHostsVolumeFromBeforeItAndAnothersFromAfter) {
       EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == then);
     });
   }
+}
+
+TEST(KnownIssue, AnotherHostsOldSplitterKeepsAChangeOfOriginOpen) {
+  expect_known_issue("a moment mixes old and new", [](bool other_runs) {
+    with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+      co_await work_past_a_bookmark(estate, hosts);
+      co_await hosts.one.stop();
+      if (!other_runs) co_await hosts.other.stop();
+      go_back(estate, hosts.one, {});
+      co_await hosts.one.start();
+      co_await sleep_for(10s);
+      EXPECT_FALSE(co_await hosts.history_at(co_await Estate::moment())) << "a moment mixes old and new";
+    });
+  });
 }
 
 TEST(OriginChange, TheOldSplitterOfAVolumeThatWasNamedEndsNoWait) {

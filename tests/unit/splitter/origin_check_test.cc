@@ -1,6 +1,7 @@
 // Only a byte that differs fails the check of a `--from`.
 #include "origin_rig.h"
 #include "rollback_rig.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -8,9 +9,9 @@ namespace {
 // The check has begun, and is held. `first` is a moment after a write.
 using Fault = std::function<Task<>(Estate&, NewHost&, Timestamp first)>;
 
-void during_a_check(const Fault& fault) {
+void during_a_check(const Fault& fault, size_t copied_writes = 0) {
   const auto body = [&](Estate& estate) -> Task<> {
-    NewHost host(estate, co_await make_history(estate));
+    NewHost host(estate, co_await make_history(estate, copied_writes));
     co_await host.start();
     co_await host.volume().write(kFar, estate.noise(100));
     co_await fault(estate, host, co_await Estate::moment());
@@ -50,16 +51,32 @@ TEST(Check, ItWaitsForObjectsThatAreAway) {
 }
 
 TEST(Check, WhatHistoryHasLostForGoodIsCopiedFromTheDisk) {
-  during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
-    co_await host.volume().read(kFar + (50 * kKiB), 1);
-    first = co_await Estate::moment();
-    co_await host.stop();
-    co_await take_packs_away(estate);
-    host.is_held = false;
-    const uint64_t logged = (co_await estate.state()).bytes;
-    co_await host.start();
-    co_await expect_abandoned(estate, first);
-    EXPECT_GT((co_await estate.state()).bytes, logged);
+  during_a_check(
+      [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
+        co_await host.stop();
+        co_await take_packs_away(estate);
+        host.is_held = false;
+        const uint64_t logged = (co_await estate.state()).bytes;
+        co_await host.start();
+        co_await expect_abandoned(estate, first);
+        EXPECT_GT((co_await estate.state()).bytes, logged);
+      },
+      1);
+}
+
+TEST(KnownIssue, AnInterruptedCheckLeavesMomentsUnproven) {
+  expect_known_issue("a sound moment is unproven", [](bool has_copied) {
+    const auto fault = [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
+      co_await host.stop();
+      const auto packs = co_await take_packs_away(estate);
+      host.is_held = false;
+      co_await host.start();
+      co_await wait_until_whole(estate);
+      estate.store.objects().insert(packs.begin(), packs.end());
+      co_await sleep_for(1min);
+      EXPECT_FALSE(co_await is_unproven(estate, first)) << "a sound moment is unproven";
+    };
+    during_a_check(fault, has_copied ? 1 : 0);
   });
 }
 
@@ -74,15 +91,15 @@ TEST(Check, ItWaitsForASectorThatCannotBeRead) {
 }
 
 TEST(Check, AWriteOverSuchASectorLeavesTheEarlierMomentsUnproven) {
-  during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
-    host.primary->bad_sector = {kFar + (100 * kKiB), 512};
-    co_await host.volume().read(kFar + (50 * kKiB), 1);
-    first = co_await Estate::moment();
-    co_await host.volume().write(host.primary->bad_sector.offset, estate.noise(512));
-    host.is_held = false;
-    co_await expect_abandoned(estate, first);
-    co_await host.expect_mirrored();
-  });
+  during_a_check(
+      [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
+        host.primary->bad_sector = {kFar + (100 * kKiB), 512};
+        co_await host.volume().write(host.primary->bad_sector.offset, estate.noise(512));
+        host.is_held = false;
+        co_await expect_abandoned(estate, first);
+        co_await host.expect_mirrored();
+      },
+      1);
 }
 
 TEST(Check, ItOutlastsAStateDirectoryThatTakesNoWrites) {

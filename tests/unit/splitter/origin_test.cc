@@ -39,7 +39,7 @@ TEST(Origin, OnlyWhatHasChangedSinceIsCopiedAndTheFirstWriteIsInAPoint) {
   }
 }
 
-TEST(Origin, AWrongByteMakesAllSinceAGapThoughItIsOverwrittenFirst) {
+TEST(Origin, AWrongByteMakesAllSinceAGapOnAVerifiedDiskThoughItIsOverwrittenFirst) {
   for (const int way : {0, 1, 2, 3}) {
     const bool overwrites = way % 2 == 0;
     const bool loses_power = way < 2;
@@ -48,10 +48,11 @@ TEST(Origin, AWrongByteMakesAllSinceAGapThoughItIsOverwrittenFirst) {
       const Timestamp before = co_await Estate::moment();
       NewHost host(estate, then);
       host.flip(kFar + 1);
+      host.options.verified["g/v"] = (co_await estate.state()).position;
+      host.options.claims["g"] = fmt::format("position:{}", host.options.verified["g/v"]);
       co_await host.start();
       co_await host.volume().read(kFar, 2);
       const Timestamp first = co_await Estate::moment();
-      EXPECT_TRUE(co_await is_unproven(estate, first));
       co_await host.volume().write(kFar - 100, estate.noise(overwrites ? 200 : 101));
       if (loses_power) host.power_cut();
       host.is_held = false;
@@ -91,10 +92,9 @@ TEST(Origin, ACheckThatNeverEndedProvesNothing) {
   for (const bool loses_all : {false, true}) {
     simulate(
         [&](Estate& estate) -> Task<> {
-          NewHost host(estate, co_await make_history(estate));
+          NewHost host(estate, co_await make_history(estate, 1));  // So that something unchecked is copied.
           host.flip(kFar);
           co_await host.start();
-          co_await host.volume().read(kFar, 2);
           const Timestamp first = co_await Estate::moment();
           co_await host.volume().write(kFar, estate.noise(1));
           co_await host.stop();

@@ -66,7 +66,7 @@ TEST(Ending, AHostThatWasDownGetsItsDiskUnlessTheVolumeHadMoved) {
       const std::map<std::string, std::string> hosts{{"v", last_host}};
       co_await delete_group(estate, hosts);
       const auto failure = co_await failure_of(with_timeout(1min, "", host.start()));
-      EXPECT_EQ(failure.has_value(), hosts.at("v") != "host");
+      EXPECT_EQ(failure, hosts.at("v") == "host" ? std::nullopt : std::optional(ErrorCode::kUsage));
       if (!failure) co_await expect_a_working_disk(estate, host);
     });
   }

@@ -99,6 +99,26 @@ TEST(StartOver, WaitsForAHostThatMayNeedWhatOnlyTheJournalsHave) {
   });
 }
 
+TEST(StartOver, WaitsUntilABookmarkOfUnshippedWritesIsRestoredOrGivenUp) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await live_a_while(estate, host);
+    co_await estate.admin.call_leader("g", CreateBookmarkRequest{.name = "shipped"}, kPatience);
+    co_await estate.ship();
+    estate.store.objects().clear();
+    co_await sleep_for(40s);
+    EXPECT_THAT((co_await adopt(estate, true)).losses, testing::IsEmpty());
+    co_await host.scribble(10);
+    co_await estate.admin.call_leader("g", CreateBookmarkRequest{.name = "kept"}, kPatience);
+    EXPECT_EQ(co_await failure_of(adopt(estate)), ErrorCode::kFailed);
+    EXPECT_EQ((co_await estate.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size(), 2U);
+
+    AdoptReport report = co_await await_job(estate.admin, AdoptRequest{.accepted_losses = {"g"}}, kPatience);
+    EXPECT_THAT(report.losses["g"], testing::EndsWith("before g@kept"));
+    co_await expect_sound(estate, host);
+  });
+}
+
 TEST(StartOver, IsFinishedByAskingAgain) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "stored/format/doubts.h"
+
 namespace varve {
 namespace {
 
@@ -48,6 +50,23 @@ TEST(Retention, TheMomentAtWhichASplitterStoppedStaysWhileItIsAway) {
   state.volumes[{1}] = {.clean_at = at(90min)};
   EXPECT_THAT(plan_retention({.keep_all = 1h, .keep = {}}, state, {}, at(6h), {}).points,
               ElementsAre(at(90min)));
+}
+
+TEST(Retention, ASilentSplittersLastExactMomentStaysThoughOneOfItsVolumesPassesToAnother) {
+  GroupState state = state_until(6h);
+  for (const uint32_t id : {1, 2}) {
+    VolumeState& volume = state.volumes[{id}];
+    volume.host = "host";
+    volume.phase = VolumePhase::kProtected;
+    volume.splitter = 7;
+    volume.may_bypass = true;
+    volume.no_bypass_until = at(90min + id * 1s);
+    volume.clean_at = at(2h);  // A late record, which promises nothing.
+  }
+  const Retention kept = plan_retention({.keep_all = 1h, .keep = {}}, state, {}, at(6h), {});
+  EXPECT_EQ(point_at_or_before(at(6h), exact_view(state), kept), at(90min + 2s));
+  state.volumes[{2}].splitter = 9;
+  EXPECT_EQ(point_at_or_before(at(6h), exact_view(state), kept), at(90min + 1s));
 }
 
 TEST(Retention, NearestPointsSkipGapsAndThinnedTime) {

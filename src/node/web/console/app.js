@@ -46,7 +46,7 @@ function showLogin(reason = "") {
   async function logIn(event) {
     event.preventDefault();
     const typed = token.value.replace(/[\s"'\u2018-\u201f\u200b]/g, "");
-    if (!/^[!-~]+$/.test(typed)) return complain("That is not a token. Paste only what `varve token` prints.");
+    if (!/^[!-~]{1,200}$/.test(typed)) return complain("That is not a token. Paste only what `varve token` prints.");
     try {
       session = await call(["session"], {}, { headers: { Authorization: `Bearer ${typed}` } });
       localStorage.removeItem(LOGGED_OUT);
@@ -71,6 +71,10 @@ async function logOut() {
   }
 }
 
+// All tabs share one cookie.
+const whyShutOut = (refusal) =>
+  refusal.message.startsWith("this needs a token") ? "You were logged out, perhaps in another tab." : "Your token has expired or was revoked.";
+
 async function keepFresh(shown) {
   for (; page === shown; await pause(shown.period ?? REFRESH_MS)) {
     if (document.hidden) continue;
@@ -79,7 +83,7 @@ async function keepFresh(shown) {
       await shown.refresh();
       Object.assign(shown, { updatedAt: shown.askedAt, trouble: null });
     } catch (error) {
-      if (error.status === 401 && page === shown) return showLogin("Your token has expired or was revoked. Log in again to go on from here.");
+      if (error.status === 401 && page === shown) return showLogin(`${whyShutOut(error)} Log in again to go on from here.`);
       shown.trouble = error.message;
     }
     shown.askedAt = null;

@@ -11,12 +11,14 @@ function tiles(status) {
     return tile(title, figure, ["bad", "warn"].find((tone) => tones.includes(tone)) ?? "good");
   };
   const isLate = status.lag_seconds == null || status.lag_seconds > 300;
+  // A node's count ends with it, and a silent node gives none. What is left may be little, and unlike the rest.
+  const counted = status.nodes.reduce((sum, node) => sum + node.shipped_host_bytes, 0);
   return [
     count("Groups protected", status.groups, "protected"),
     count("Nodes up", status.nodes, "up"),
     tile("Lag", span(status.lag_seconds), isLate ? "bad" : ""),
     tile("Backlog", size(status.backlog_bytes)),
-    tile("Reduction", ratio(status.reduction)),
+    Number.isNaN(counted) ? tile("Reduction", "unknown") : tile(`Reduction of ${size(counted)}`, ratio(status.reduction)),
   ];
 }
 

@@ -1,0 +1,15 @@
+# A planned move refuses some times
+
+**Found by** a model tester, with [the second checker](../second-checker.md). **State:** open.
+
+## How it showed
+
+With no fault, `group move` of a busy group left 15 ms whose times were refused with 5, as unconfirmed, and for good. Under steady writes, each of 30 moves left such a stretch. The manual says this only of a lost leader. Bookmarks and positions are not affected, by reading.
+
+## Cause
+
+By reading: `doubt_labels()` doubts the writes that were in flight at a change of epoch, even if the old leader is alive and has handed over.
+
+## Test
+
+[The case](../../tests/known_issues/truth/planned-move-refuses-some-times.py).

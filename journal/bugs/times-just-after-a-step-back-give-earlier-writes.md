@@ -1,0 +1,37 @@
+# Times just after a step back give earlier writes
+
+**Found by** a model, which checked [another bug's proof](fast-clocks-pass-once-the-leaders-is-mended.md#a-second-models-check). **State:** fixed in part.
+
+## How it showed
+
+The nodes and the host are 5 s fast together, and the store sends no date. Every clock is mended at once. A time from 0.1 s after that restores with exit 0, and has 11 of the 20 writes that were acknowledged before it.
+It did so in three runs of three, and in one on the programs from before the latest fixes. If the leader is killed a few seconds after the step, so does a time from 1 s after it.
+
+A time from 3.7 s after the step is refused. So is the first one if the store sends its date.
+
+## Cause
+
+`judge`, in `stored/format/clock_readings.cc`, refuses the times that the clocks show twice from `reading.clock` on. That is when the leader noticed the step, a second or two after it happened.
+
+A step forward had the same fault, if it was shorter than the time that it took to notice. The times in between gave later writes.
+
+## Fix
+
+The clocks stepped at some time since the last round that changed nothing. The node keeps that round's time, moved by the step. After a step back it is the `clock` of the next reading, so the judge is unchanged,
+and still lifts the refusal if the step proves wrong. A node that saw the step says the same if it takes over a log while the times are shown twice. After a step forward, the error begins no later than that time.
+
+It costs up to one round's worth of times from before the step: about a second, or 10 s in a large cluster.
+
+Two other ways were weighed, and not built. A fixed allowance in the judge is too long for a small cluster, and too short for a node that was cut off. An earlier `after` would refuse a whole day for clocks that go back a day by mistake.
+
+A time that was asked for before any node had noticed the step was still served. Now a leader reads its own wall clock whenever a reader asks. If that has stepped since the last round, or the step is not logged yet, the times that it may touch have no verdict, and the reader waits.
+One node's step can so delay a restore by a round.
+
+## What is left
+
+A step is still dated from the next leader's start if the old one did not log it, and the next one was not running then. By reading, so it is if that takes over more than 2 s after the clocks have caught up.
+No node knows how long the log had no leader, since only the wall clock ran through that time. Refusing back to an assumed longest outage would take right times, and would still miss a longer one.
+
+## Test
+
+`Log.TimesAreRefusedFromAStepAndNotFromWhenItIsNoticed`, and `tests/known_issues/fixed/times-just-after-a-step-back-give-earlier-writes.py`. `Log.ATimeHasNoVerdictWhileAStepIsUnnoticed`. `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` is expected to fail.
