@@ -125,6 +125,9 @@ struct WriteReply {
   bool in_first_copy = false;
   uint64_t write_hash = 0;    // Of the record `saved`: see write_chain.h.
   uint32_t bypass_needs = 0;  // How many volumes the group has, if one splitter has them all. Otherwise zero.
+
+  // A write with a later label must not be acknowledged yet: see bypass_rule.h.
+  Timestamp promised_until = Timestamp::max();
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

@@ -136,6 +136,7 @@ struct Attach {
   uint64_t state_id = 0;  // Names the splitter's state directory. Zero before 0.4.0.
   std::optional<OriginChange> origin_change;
   std::vector<std::string> no_longer_named;  // Awaited volumes that its splitter has been started without.
+  bool awaits_promises = false;              // See bypass_rule.h. No splitter up to 0.5.0 does.
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
