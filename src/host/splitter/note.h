@@ -58,6 +58,9 @@ struct OriginNote {
   bool has_own_writes = false;  // It came with writes that no log has.
   bool has_blind_spot = false;  // A write has replaced bytes that can no longer be checked.
   bool is_verified = false;     // By a restore or a standby, and unchanged until it was first served.
+
+  // On the log's clock. Zero if an earlier format began it, whose check let unchecked bytes through.
+  Timestamp check_began;
 };
 
 // A `--from` that a state directory has acted on.
