@@ -84,6 +84,12 @@ struct UnheardCopy {
   Position shared() const { return std::min(noted, parting.position); }
 };
 
+// How much of an epoch's stream the log has taken. It outlasts the epoch's spans.
+struct EpochEnd {
+  Position shared;  // Up to here, every copy's saved writes are in the log.
+  LogMark last;     // So they are up to here, on a copy that has this very record.
+};
+
 // See noted_vouches.h.
 struct NotedVouch {
   VolumeId volume;
@@ -110,6 +116,7 @@ struct Placement {
   LogNote opened;    // At the open epoch's snapshot, unless a release up to 0.3.0 opened that.
   std::vector<UnheardCopy> unheard;  // They keep those epochs' records while they are listed.
   std::vector<NotedVouch> vouches;
+  std::map<Epoch, EpochEnd> ends;  // Of the last epochs, and of all that have spans.
 
   const NodeName& leader() const { return open.holders.front().node; }
 
