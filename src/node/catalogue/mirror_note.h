@@ -21,8 +21,9 @@ struct MirrorNote {
   Timestamp audited;
   std::vector<UnneededObjects> unneeded;
   PackId last_scrubbed;
-  Duration lock_period{};  // Of the last whole pass over its locks,
-  Timestamp locked;        // and when that began.
+  Duration lock_period{};   // Of the last whole pass over its locks,
+  Timestamp locked;         // and when that began.
+  UnneededObjects deleted;  // Of late, and none after its time. A request to delete them may still land.
 };
 
 inline Series mirror_series(const Bucket& bucket) { return {bucket, "mirror/notes/"}; }
