@@ -110,6 +110,7 @@ struct AttachRequest {
   uint64_t state_id = 0;
   std::optional<OriginChange> origin_change;
   std::vector<std::string> no_longer_named;
+  bool was_not_bypassed = false;
 };
 
 // The leader's answer to a volume's frames: see frames.h.

@@ -25,6 +25,7 @@ struct Divergence {
 struct WayBack {
   std::string volume;
   Divergence divergence;
+  bool is_of_crash = false;  // History has followed the primary only where it was being written, with no gap.
 };
 
 // One for each moment. Past a limit the newest takes the place of the last.

@@ -28,8 +28,9 @@ struct OriginChange {
 struct AwaitedDisk {
   std::string from;  // These two are as in OriginChange.
   Position position;
-  std::string named_with;  // The volume whose splitter was given this one too, or empty.
-  bool is_behind = false;  // Its history is not that point's, so it keeps the gap open.
+  std::string named_with;    // The volume whose splitter was given this one too, or empty.
+  bool is_behind = false;    // Its history is not that point's, so it keeps the gap open.
+  bool must_follow = false;  // Others have gone back, so its old disk does not end the wait.
 };
 
 // Throws kUsage unless a splitter may ask for it.

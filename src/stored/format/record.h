@@ -137,6 +137,9 @@ struct Attach {
   std::optional<OriginChange> origin_change;
   std::vector<std::string> no_longer_named;  // Awaited volumes that its splitter has been started without.
   bool awaits_promises = false;              // See bypass_rule.h. No splitter up to 0.5.0 does.
+
+  // The last splitter of its state directory has ended on this machine, and had no order to bypass.
+  bool was_not_bypassed = false;
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
@@ -224,6 +227,9 @@ struct Lapse {
   Position origin;                 // In its first lapse: the point of this volume that it is to hold.
   bool abandons_check = false;     // Part of it can never be compared, so the moments so far stay unproven.
   bool checked_each_read = false;  // With `fails_check`: the moments that were exact stay so.
+
+  // With `bypassed_at`: the log has every write that was acknowledged before then, which ends a doubt.
+  bool has_lost_nothing = false;
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.
