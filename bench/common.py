@@ -16,6 +16,7 @@ import psutil
 from lab.harness.estate import Lab
 
 MB = 1_000_000
+WRONG = "WRONG"
 T = TypeVar("T")
 
 # What is on other machines in a real estate, and so takes no time of the nodes' disks.
@@ -120,7 +121,14 @@ class Scorecard:
         missed = (most is not None and value > most) or (least is not None and value < least)
         self.missed |= missed
         verdict = f"{'MISSED' if missed else 'met'}: {', '.join(targets)}" if targets else ""
-        print(
-            f"{name:<50} {value:>10.{0 if isinstance(value, int) else 2}f} {unit:<7} {verdict}".rstrip(),
-            flush=True,
-        )
+        self._print(name, value, unit, verdict)
+
+    def add_errors(self, name: str, count: int) -> None:
+        """Wrong or lost data, which no slow machine excuses. It fails a short run too."""
+        self.missed |= count > 0
+        self._print(name, count, "", f"{WRONG if count else 'met'}: at most 0")
+
+    @staticmethod
+    def _print(name: str, value: float, unit: str, verdict: str) -> None:
+        figure = f"{value:>10.{0 if isinstance(value, int) else 2}f}"
+        print(f"{name:<50} {figure} {unit:<7} {verdict}".rstrip(), flush=True)

@@ -77,7 +77,7 @@ def main() -> int:
             score.add(f"{name}: longest", max(longest), "ms", most=limit)
         images = {group: lab.restore(f"{group}@latest") / "v.img" for group in GROUPS}
         differ = sum(image.read_bytes() != lab.primary(f"{g}/v").read_bytes() for g, image in images.items())
-        score.add("volumes that restore wrongly", differ, most=0)
+        score.add_errors("volumes that restore wrongly", differ)
         slowed = sum(log.read_text().count("slowing its hosts") for log in lab.root.rglob("node*.log"))
         score.add("times that a full journal slowed a group", slowed)
         if score.missed:

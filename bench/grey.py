@@ -144,7 +144,7 @@ def measure(lab: Lab, slow: list[str], args: argparse.Namespace) -> Scorecard:
     score.add("nodes that step aside", aside, most=0 if args.all or args.fault == "none" else 1)
     score.add("epoch changes", count_epochs(lab) - epochs)
     moments = [Point.at(group, began + args.seconds * SECOND // 4) for group in busiest]
-    score.add("wrong restores", count_wrong_restores(lab, groups, moments, load), most=0)
+    score.add_errors("wrong restores", count_wrong_restores(lab, groups, moments, load))
     return score
 
 

@@ -85,7 +85,7 @@ def main() -> int:
     score = Scorecard()
     restored = [seconds for found, _ in live + frozen for seconds in found]
     score.add("restores after every node was killed", len(restored))
-    score.add("older than the report allowed", restored.count(None), most=0)
+    score.add_errors("older than the report allowed", restored.count(None))
     score.add("unknown reports on a healthy cluster", sum(unknown for _, unknown in live), most=0)
     score.add(
         "most that a report was too high", max(s or 0.0 for found, _ in frozen for s in found), "s", most=5

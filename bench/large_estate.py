@@ -133,7 +133,7 @@ def main() -> int:
                 measure_costs(lab, hosts, args.seconds, score, "busy")
             score.add("busy: worst lag", max(lag for _, lag in lags.samples), "s", most=30)
             load.finish()
-        score.add("wrong restores", count_wrong_restores(lab, groups, [], load), most=0)
+        score.add_errors("wrong restores", count_wrong_restores(lab, groups, [], load))
     return int(score.missed)
 
 

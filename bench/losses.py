@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from bench.common import Scorecard, parser_for, scratch_lab
-from bench.storm import count_wrong_restores, put_in_racks, say, start_load, time_until_protected
+from bench.storm import count_wrong_restores, kill, put_in_racks, say, start_load, time_until_protected
 from lab.harness.points import SECOND, Point
 
 LIMITS = {"node": 0.5, "rack": 1, "all": 5}
@@ -37,13 +37,13 @@ def main() -> int:
         racks = put_in_racks(lab)
         victims = {"node": racks[0][-1:], "rack": racks[-1], "all": lab.names("node")}
         load, busiest = start_load(lab, groups, args)
-        spells = []
+        spells, kills = [], []
         with load:
             for loss in args.lose:
                 time.sleep(args.calm)
                 began = time.time_ns()
                 say(f"lost: {loss}")
-                lab.kill(*victims[loss])
+                kills.append(kill(lab, victims[loss]))
                 time.sleep(0 if loss == "all" else args.calm)
                 lab.start_together(*victims[loss])
                 if time_until_protected(lab, len(groups), args.patience) == math.inf:
@@ -56,8 +56,7 @@ def main() -> int:
             longest = float((met["ended"] - met["sent"]).max(initial=0)) / SECOND
             score.add(f"longest wait, with this lost: {loss}", longest, "s", most=LIMITS[loss])
         moments = [Point.at(group, began + SECOND) for _, began, _ in spells for group in busiest[:3]]
-        failovers = [(began, ended) for _, began, ended in spells]
-        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load, failovers), most=0)
+        score.add_errors("wrong restores", count_wrong_restores(lab, groups, moments, load, kills))
     return int(score.missed)
 
 

@@ -53,8 +53,8 @@ def main() -> int:
                 f"{written} written: until each has answered a read", time.monotonic() - began, "s", most=3
             )
             lacking += sum(found[volume] != page for volume, page in pages.items())
-        score.add("volumes that lacked a saved write", lacking, most=0)
-        score.add("gaps", sum(len(lab.group(group)["gaps"]) for group in groups), most=0)
+        score.add_errors("volumes that lacked a saved write", lacking)
+        score.add_errors("gaps", sum(len(lab.group(group)["gaps"]) for group in groups))
     return int(score.missed)
 
 

@@ -34,7 +34,7 @@ def main() -> int:
         )
         images = lab.restore("g@latest")
         differ = sum((images / f"{v}.img").read_bytes() != lab.primary(f"g/{v}").read_bytes() for v in "ab")
-        score.add("volumes that restore wrongly", differ, most=0)
+        score.add_errors("volumes that restore wrongly", differ)
     return int(score.missed)
 
 

@@ -149,7 +149,7 @@ def judge_moments(score: Scorecard, lab: Lab, night: Night, count: int) -> None:
         outcomes = list(pool.map(outcome, points, (index % 2 == 0 for index in range(count))))
     score.add("random moments: exact", outcomes.count("exact"))
     score.add("random moments: refused inside a gap", outcomes.count("refused"))
-    score.add("random moments: wrong", outcomes.count("wrong"), most=0)
+    score.add_errors("random moments: wrong", outcomes.count("wrong"))
 
 
 def main() -> int:

@@ -115,7 +115,7 @@ def run_hosts(lab: Lab, hosts: int, faults: int, seed: int) -> Scorecard:
     for what in (*FAULTS, "changes of owner", "new device numbers", "starts that followed the primary"):
         score.add(what, counts[what])
     for what in ("gaps", "full copies after the first", "starts that lack a saved write", "wrong restores"):
-        score.add(what, counts[what], most=0)
+        score.add_errors(what, counts[what])
     return score
 
 

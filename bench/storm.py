@@ -20,7 +20,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from subprocess import TimeoutExpired
 
@@ -29,7 +29,7 @@ import psutil
 
 from bench.common import Scorecard, cpu_seconds, parser_for, scratch_lab
 from lab.harness.estate import Lab
-from lab.harness.load import Load
+from lab.harness.load import ACKNOWLEDGED, Load
 from lab.harness.points import SECOND, Point, violations
 from lab.harness.programs import KiB
 from lab.promises.verdict import UNCONFIRMED
@@ -107,9 +107,28 @@ def start_load(lab: Lab, groups: list[str], args: argparse.Namespace) -> tuple[L
     return load, [volume.split("/")[0] for volume, _ in uris[:GROUPS_TO_JUDGE]]
 
 
-def is_wrong(lab: Lab, point: Point, load: Load, failovers: Sequence[tuple[int, int]]) -> bool:
-    """Inside a failover a time may be refused as unconfirmed. It must then be one of its moments."""
+@dataclass(frozen=True)
+class Kill:
+    began: int
+    done: int
+
+    def failover_ends(self, load: Load, group: str) -> int:
+        """When the group's first write after it was acknowledged."""
+        writes = load.writes(f"{group}/")
+        later = writes[(writes["sent"] > self.done) & (writes["outcome"] == ACKNOWLEDGED)]
+        return int(later["ended"].min(initial=load.writes()["ended"].max()))
+
+
+def kill(lab: Lab, nodes: list[str]) -> Kill:
+    began = time.time_ns()
+    lab.kill(*nodes)
+    return Kill(began, time.time_ns())
+
+
+def is_wrong(lab: Lab, point: Point, load: Load, kills: Sequence[Kill]) -> bool:
+    """In its group's failover a time may be refused as unconfirmed. It must then be one of its moments."""
     images = lab.fresh_path("restore")
+    failovers = [(each.began, each.failover_ends(load, point.group)) for each in kills]
     around = [(began, ended) for began, ended in failovers if began <= point.earliest <= ended]
     result = lab.try_restore(point, images, expect=None if around else 0)
     if result.returncode != 0:
@@ -121,14 +140,16 @@ def is_wrong(lab: Lab, point: Point, load: Load, failovers: Sequence[tuple[int, 
 
 
 def count_wrong_restores(
-    lab: Lab, groups: list[str], moments: list[Point], load: Load, failovers: Sequence[tuple[int, int]] = ()
+    lab: Lab, groups: list[str], moments: list[Point], load: Load, kills: Sequence[Kill] = ()
 ) -> int:
-    """`failovers` reach from a kill until all groups were seen to be protected."""
+    """Each group among `moments` is also restored just after each of its failovers."""
     images = lab.fresh_path("restore")
     lab.varve("restore", "--all", "--at", "latest", "--to", images, timeout=900)
     primaries = [path for group in groups for path in lab.primary(f"{group}/v0").parent.iterdir()]
     differ = sum(not filecmp.cmp(p, images / p.parent.name / p.name, shallow=False) for p in primaries)
-    return differ + sum(is_wrong(lab, point, load, failovers) for point in moments)
+    judged = sorted({point.group for point in moments})
+    after = [Point.at(group, each.failover_ends(load, group) + 1) for group in judged for each in kills]
+    return differ + sum(is_wrong(lab, point, load, kills) for point in moments + after)
 
 
 def main() -> int:
@@ -169,15 +190,13 @@ def main() -> int:
             epochs = count_epochs(lab)
             hold_to(list(pids.values()), cores[: args.short_cores])
             time.sleep(args.shortage / 2)
-            killed = time.time_ns()
-            lab.kill(*lost)
+            killed = kill(lab, lost)
             time.sleep(args.shortage / 2)
             hold_to(survivors, cores[: args.cores])
             ended = time.time_ns()
             say("the cores are back")
 
             took = time_until_protected(lab, len(groups), args.patience)
-            failover = (killed, time.time_ns())
             score.add("until all groups are protected", took, "s", most=RECOVERY_LIMIT)
             score.add("epoch changes for each group", (count_epochs(lab) - epochs) / len(groups))
             score.add("times that a slow node was called down", count_in_logs(lab, SLOW_IS_DOWN))
@@ -188,7 +207,7 @@ def main() -> int:
         writes = load.writes()
         score.add("longest wait of a write", float(np.max(writes["ended"] - writes["sent"])) / SECOND, "s")
         moments = [Point.at(group, ended - SECOND) for group in busiest]
-        score.add("wrong restores", count_wrong_restores(lab, groups, moments, load, [failover]), most=0)
+        score.add_errors("wrong restores", count_wrong_restores(lab, groups, moments, load, [killed]))
     return int(score.missed)
 
 

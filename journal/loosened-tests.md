@@ -619,3 +619,16 @@ The other five stand, for lack of time. A third model then accepted the mend of 
 
 second_check's excuse 12, plant.py, and a full comparison with its original. The cases `read-waits-for-ever-once-protection-has-ended`, `way-back-follows-a-lone-read-of-a-wrong-disk`,
 `renewals-at-once-escape-a-revocation`, `upgraded-cluster-admits-a-revoked-node-to-etcd` and `start-over-discards-a-bookmark-that-restores`. The seeds' traces are taken from the journal.
+
+## Changes for 0.6.0
+
+| Change | Why | Verdict |
+| --- | --- | --- |
+| R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Not yet checked |
+| R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Not yet checked |
+| A short run fails on any count of wrong or lost data, gaps or failed writes | It looked only for the words `wrong restores`, so wrong images passed in `moves`, `failover` and `night`, and lost writes in `restarts`, `many_volumes` and `lag`. Stricter | Not yet checked |
+| `bench.burst` with one node reports a miss if another node led a group | It raised. That spoils a figure, and no data. Its short run accepts more than before | Not yet checked |
+| `test_history_outlives_a_thief...` demands that a deleted group's pack stays until its own lock's date | It demanded that all stayed, which is wrong once setting up has taken the lock's 45 s | Not yet checked |
+| `test_clients_that_are_halfway_through_a_message` waits until the splitter has read each client's bytes | It slept 0.5 s | Not yet checked |
+| Four tests keep their sleeps, and also wait for what each stood for: `test_a_bypass_of_full_journals...`, `test_a_download_ends_with_its_token`, `test_a_small_read_of_a_disk_whose_queue_is_full` and `test_a_new_group_ships_nothing_to_an_empty_disk...` | A slow machine outlasted the sleep | Not yet checked |
+| The promise checker restores up to 48 points at once, where it took 12 or 8. Its last `check` runs beside its `verify`s | Time. The points and the judges are the same | Not yet checked |

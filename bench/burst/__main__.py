@@ -175,8 +175,9 @@ def measure(lab: Lab, volumes: list[Volume], args: Namespace, score: Scorecard) 
     if args.nodes == 1:
         score.add("  of the leader", gauge.cpu[LEADER] / size * 1e9, "s/GB")
         score.add("  of the follower", gauge.cpu[FOLLOWER] / size * 1e9, "s/GB")
-        if gauge.leaders != {LEADER}:
-            raise AssertionError(f"these are not one node's figures: {gauge.leaders} led groups")
+        score.add(
+            "other nodes that led a group, and so shared the work", len(gauge.leaders - {LEADER}), most=0
+        )
     score.add("peak memory of a node", gauge.memory // MB, "MB", most=8000)
     score.add("highest lag", max(gauge.lags), "s")
     if args.nodes > 1 and not args.first_copy:
@@ -190,7 +191,7 @@ def verify(lab: Lab, volumes: list[Volume], score: Scorecard) -> None:
     lab.set_store(bandwidth="4GB/s")
     await_shipped(lab, volumes)
     lab.wait(QUIET, "shipped")
-    score.add("gaps", sum(len(group["gaps"]) for group in lab.json("group", "list")), most=0)
+    score.add_errors("gaps", sum(len(group["gaps"]) for group in lab.json("group", "list")))
     lab.kill(*lab.names("node"))
     with ThreadPoolExecutor(HOSTS) as pool:
         compared = pool.map(lambda volume: compare(lab, volume, moment), volumes)

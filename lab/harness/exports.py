@@ -1,6 +1,8 @@
 """Programs that export volumes over NBD."""
 
+import fcntl
 import socket
+import termios
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -68,6 +70,11 @@ class NbdServer(Background):
 
     def uris(self) -> list[str]:
         return [self.uri(volume) for volume in self.volumes]
+
+
+def wait_until_read(descriptor: int) -> None:
+    """Until the peer of a Unix socket has read all that was sent to it."""
+    wait_until(lambda: not any(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))), "the server to read")
 
 
 _port_claims: list[socket.socket] = []

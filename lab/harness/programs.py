@@ -4,16 +4,19 @@ import os
 import shlex
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 
 BIN = Path(os.environ.get("VARVE_BIN", Path(__file__).parents[2] / "build/bin")).resolve()
 VARVE = BIN / "varve"
 VARVE_LAB = BIN / "varve-lab"
 
 KiB, MiB, GiB = 1 << 10, 1 << 20, 1 << 30
+GRACE = 30  # seconds for an interrupted program to end
 
 T = TypeVar("T")
 Result = subprocess.CompletedProcess[str]
@@ -31,9 +34,40 @@ def run(*command: object, expect: int | None = 0, timeout: float = 300, **option
     result = subprocess.run(
         words, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout, **options
     )
+    return _checked(result, expect)
+
+
+def run_family(*command: object, expect: int | None = 0, timeout: float, **options: Any) -> Result:
+    """As `run`, for a program that starts others. If it is cut short, all of them are interrupted, so that it
+    stops its labs and says where it was. What it printed is then added to the exception."""
+    words = [str(word) for word in command]
+    with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as err:
+        process = subprocess.Popen(
+            words, stdin=subprocess.DEVNULL, stdout=out, stderr=err, process_group=0, **options
+        )
+        try:
+            process.wait(timeout)
+        except BaseException as error:
+            with suppress(ProcessLookupError, subprocess.TimeoutExpired):
+                os.killpg(process.pid, signal.SIGINT)
+                process.wait(GRACE)
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+            error.add_note(_text_of(out) + _text_of(err))
+            raise
+        return _checked(Result(words, process.returncode, _text_of(out), _text_of(err)), expect)
+
+
+def _text_of(file: IO[str]) -> str:
+    file.seek(0)
+    return file.read()
+
+
+def _checked(result: Result, expect: int | None) -> Result:
     if expect is not None and result.returncode != expect:
-        output = result.stdout + result.stderr
-        raise AssertionError(f"{shlex.join(words)} exited with {result.returncode}, not {expect}:\n{output}")
+        command, output = shlex.join(result.args), result.stdout + result.stderr
+        raise AssertionError(f"{command} exited with {result.returncode}, not {expect}:\n{output}")
     return result
 
 

@@ -12,9 +12,10 @@ from lab.harness.estate import Lab
 from lab.harness.points import Point
 from lab.harness.programs import wait_until
 from lab.promises import disks
+from lab.promises.events import say
 from lab.promises.faults import forget
 from lab.promises.reading import DAMAGED, IN_GAP, attempt_restore
-from lab.promises.verdict import Verdict
+from lab.promises.verdict import RESTORES_AT_ONCE, Verdict
 from lab.promises.victims import Victims
 
 SECTOR = 512
@@ -31,20 +32,25 @@ class Aftermath:
         self.lab, self.rng = victims.lab, victims.rng
 
     def run(self) -> None:
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(RESTORES_AT_ONCE) as pool:
             points = {group: self.lasting_points(group) for group in self.victims.groups}
             everywhere = [point for some in points.values() for point in some]
             known = dict(zip(everywhere, pool.map(self.restore, everywhere)))
             for group, some in points.items():
                 if some:
+                    say(f"comparing and rolling back {group}")
                     self.diff(some[0], some[-1], known)
                     self.roll_back(some[0], known[some[0]])
+            say("blacking out")
             lost = self.black_out()
             list(pool.map(lambda group: self.judge_blackout(Point.at(group, lost)), points))
+            say("damaging the store")
             sound = self.damage_store()
             list(pool.map(self.judge_spoiled, known, known.values()))
+            say("healing the store")
             self.lab.varve("check", "--read-data", expect=None, timeout=3600)
             list(pool.map(self.judge_healed, points))
+        say("adopting the bucket")
         self.adopt(sound)
 
     def note(self, what: str, problem: object) -> None:
@@ -211,16 +217,22 @@ class Aftermath:
                 load.stop()
             with ThreadPoolExecutor(len(groups)) as pool:
                 list(pool.map(self.judge_fenced, groups))
+            say("collecting the damaged bucket")
             self.lab.varve("gc", expect=None)
             code = successor.varve("gc", expect=None).returncode
             self.note("collections of a damaged bucket", code not in (0, DAMAGED) and f"exit code {code}")
+            say("putting the objects back")
             self.put_back(sound, successor)
+            say("collecting, and restoring the pinned points")
             successor.varve("gc")
-            for point, images in pinned.items():
-                for from_store in (False, True):
-                    restore = attempt_restore(successor, point, from_store)
-                    is_lost = _read(successor.dir / restore.images) != images
-                    self.note("pinned points after an adoption", is_lost and f"{point}: {restore.message}")
+
+            def judge_pinned(point: Point, from_store: bool) -> None:
+                restore = attempt_restore(successor, point, from_store)
+                is_lost = _read(successor.dir / restore.images) != pinned[point]
+                self.note("pinned points after an adoption", is_lost and f"{point}: {restore.message}")
+
+            with ThreadPoolExecutor(RESTORES_AT_ONCE) as pool:
+                list(pool.map(judge_pinned, [*pinned, *pinned], [False] * len(pinned) + [True] * len(pinned)))
 
     def judge_fenced(self, group: str) -> None:
         """The store will never return the last writes, so the old cluster must not say that it has them."""

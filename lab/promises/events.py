@@ -1,7 +1,9 @@
 """What happened in a run, as files of JSON lines. Times are nanoseconds since 1970."""
 
 import json
+import sys
 import threading
+import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -19,6 +21,7 @@ class Fault:
     copies_lost: int = 0  # of writes since its start: a group with no more copies than this may get a gap
     meddles_with: str = ""  # a group whose primary it changes behind the splitter's back
     loses_state: bool = False  # a host's, so its groups get a gap from its next start
+    groups_of_hosts: str = ""  # of the hosts among `targets`, with spaces between
 
     def may_take_points_back(self, group: str, copies: int) -> bool:
         return self.copies_lost >= copies or self.meddles_with == group
@@ -96,6 +99,10 @@ _appending = threading.Lock()
 
 def _path(folder: Path, kind: type) -> Path:
     return folder / f"{kind.__name__.lower()}s.jsonl"
+
+
+def say(progress: str) -> None:
+    print(time.strftime("%T"), progress, file=sys.stderr, flush=True)
 
 
 def note(folder: Path, event: Event) -> None:

@@ -2,12 +2,11 @@
 
 import itertools
 import json
-import sys
 import time
 from collections.abc import Iterator
 
 from lab.harness.programs import wait_until
-from lab.promises.events import Fault, note
+from lab.promises.events import Fault, note, say
 from lab.promises.faults import Kind
 from lab.promises.victims import Victims
 
@@ -51,12 +50,12 @@ def strike(victims: Victims, kinds: list[Kind], count: int) -> None:
     for number, kind in enumerate(itertools.islice(_shuffled(kinds, victims), count), 1):
         start = time.time_ns()
         with kind.strike(victims) as targets:
-            print(f"{time.strftime('%T')} fault {number} of {count}: {kind.name}: {targets}", file=sys.stderr)
+            say(f"fault {number} of {count}: {kind.name}: {targets}")
             time.sleep(victims.rng.choice([0, 0.3, 1, 2, 5]) * victims.rng.uniform(0.7, 1.3))
             if kind.max_wait is not None and victims.rng.random() < 0.7:  # else it may end in mid-failover
                 _await_writes(victims, f"during {kind.name}")
         _await_health(victims, f"after {kind.name}")
-        costs = (kind.copies_lost, kind.meddles_with, kind.loses_state)
+        costs = (kind.copies_lost, kind.meddles_with, kind.loses_state, " ".join(victims.groups_of(targets)))
         note(victims.lab.dir, Fault(kind.name, start, time.time_ns(), kind.max_wait, targets, *costs))
         for group in victims.groups if kind.costs_a_copy else ():
             victims.await_shipping(group, PATIENCE)

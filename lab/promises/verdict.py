@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import random
 import re
 import shutil
@@ -18,7 +19,7 @@ from lab.harness.load import ACKNOWLEDGED, REFUSED, copy_record, read_record
 from lab.harness.points import SECOND, Point, format_time, parse_time, violations
 from lab.promises.clocks import Clocks
 from lab.promises.editor import wrong_state
-from lab.promises.events import Breach, ClockReading, Collection, Edit, Fault, Restore, Sighting, recall
+from lab.promises.events import Breach, ClockReading, Collection, Edit, Fault, Restore, Sighting, recall, say
 from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_restore
 
 FOREVER = 2**63 - 1
@@ -27,6 +28,8 @@ LONGEST_COLLECTION = 300
 LONGEST_BACKLOG = 180
 LONGEST_COMPARISON = 600
 UNCONFIRMED = 2 * SECOND  # so long before a leader's loss, its labels may be
+# A restore mostly waits for the slow store.
+RESTORES_AT_ONCE = min(max(12, 3 * len(os.sched_getaffinity(0))), 48)
 
 # These may leave moments unproven for good: the first in any group, the second in a `gap` group too.
 DOUBLE_FAULTS = ("kill node and host", "kill everything", "give up a host")
@@ -60,6 +63,7 @@ class Verdict:
         self.digests: dict[str, str] = {}
         self.broken = [breach.what for breach in recall(cluster.dir, Breach)]
         self.sightings = recall(cluster.dir, Sighting)
+        self.during = recall(cluster.dir, Restore)
         self.longest_lag = max((seen.lag for seen in self.sightings), default=0)
         self.longest_collection = max(
             ((each.answered - each.asked) / SECOND for each in recall(cluster.dir, Collection)), default=0
@@ -98,18 +102,25 @@ class Verdict:
             self.broken.append(f"the lag reached {self.longest_lag:.0f} s")
         if self.longest_collection >= LONGEST_COLLECTION * self.slack:
             self.broken.append(f"varve gc took {self.longest_collection:.0f} s")
-        during = recall(self.cluster.dir, Restore)
-        points = [restore.point for restore in during if restore.name != "latest"]
+        points = [restore.point for restore in self.during if restore.name != "latest"]
         points += [*recall(self.cluster.dir, Point), *self.points_across_the_run(), *self.thinned_points()]
-        with ThreadPoolExecutor(12) as pool:
-            list(pool.map(lambda restore: self.judge_restore(restore, healthy=False), during))
+        say(f"restoring {len(points)} points")
+        with ThreadPoolExecutor(RESTORES_AT_ONCE) as pool:
+            list(pool.map(lambda restore: self.judge_restore(restore, healthy=False), self.during))
             after = list(pool.map(self.restore_and_judge, points, range(len(points))))
             refusals = [restore for restore in after if restore.exit_code]
             list(pool.map(self.judge_suggestion, self.suggestions(refusals)))
         self.judge_listings(refusals)
-        for command in (("gc",), ("check", "--read-data"), *(("verify", group) for group in self.groups)):
-            if (result := self.cluster.varve(*command, expect=None, timeout=3600)).returncode:
-                self.broken.append(f"varve {' '.join(command)}: {result.stdout}{result.stderr}")
+        say("collecting")
+        self.judge_command("gc")
+        say("checking")
+        checks = [("check", "--read-data"), *(("verify", group) for group in self.groups)]
+        with ThreadPoolExecutor(len(checks)) as pool:
+            list(pool.map(lambda command: self.judge_command(*command), checks))
+
+    def judge_command(self, *command: str) -> None:
+        if (result := self.cluster.varve(*command, expect=None, timeout=3600)).returncode:
+            self.broken.append(f"varve {' '.join(command)}: {result.stdout}{result.stderr}")
 
     def points_across_the_run(self) -> list[Point]:
         """Close enough together that few writes are overwritten unseen; more where faults struck."""
@@ -238,11 +249,20 @@ class Verdict:
         return f"exit {restore.exit_code}: {restore.message}"
 
     def may_await_a_comparison(self, restore: Restore) -> bool:
-        """A host that stopped together with nodes compares its primaries, which outlasts the fault. The point
-        is asked for again once the faults are over, and then has no such excuse."""
+        """A host that stopped together with nodes compares its primaries, which outlasts the fault. That
+        is over once a later moment restores. The point is asked for again afterwards, with no such excuse."""
+        proven = [
+            each.earliest
+            for each in self.during
+            if each.group == restore.group and each.answered < restore.asked
+            if each.exit_code == 0 and each.point.is_time
+        ]
         recent = self.faults_between(restore.asked - LONGEST_COMPARISON * SECOND, restore.asked)
         return "is still comparing" in restore.message and any(
-            (fault.kind in DOUBLE_FAULTS or fault.copies_lost) and "host" in fault.targets for fault in recent
+            (fault.kind in DOUBLE_FAULTS or fault.copies_lost)
+            and restore.group in fault.groups_of_hosts.split()
+            and max(proven, default=0) < fault.end
+            for fault in recent
         )
 
     def wrong_images(self, restore: Restore, images: Path) -> str:

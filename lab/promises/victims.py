@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import signal
 import threading
@@ -59,6 +60,11 @@ class Victims:
 
     def host_of(self, volume: str) -> str:
         return next(name for name, host in self.hosts.items() if volume in host.volumes)
+
+    def groups_of(self, targets: str) -> list[str]:
+        """Those of the hosts that a fault names."""
+        hosts = [self.hosts[name] for name in re.findall(r"\w+", targets) if name in self.hosts]
+        return sorted({volume.split("/")[0] for host in hosts for volume in host.volumes})
 
     def kill(self, *names: str) -> None:
         self.lab.kill(*(name for name in names if name not in self.hosts))

@@ -1,14 +1,17 @@
 """Fixtures for tests that drive the built programs from outside. lab/harness/estate.py has the verbs.
 
 Run some with: VARVE_BIN=build/dev/bin /usr/bin/python3 -m pytest tests/system/test_restore.py
-A test that fails leaves its lab's files and logs, and says where.
+A test that fails leaves its lab's files and logs, and says where. One that times out leaves only logs.
+VARVE_TEST_SEED=N repeats what a test drew from `random`: a failure prints its N.
 """
 
 import ctypes
 import os
+import random
 import secrets
 import shutil
 import signal
+import subprocess
 import tempfile
 import tomllib
 import urllib.request
@@ -21,7 +24,7 @@ import pytest
 
 from lab.harness.estate import Lab
 from lab.harness.exports import free_port
-from lab.harness.programs import BIN, Background, wait_until
+from lab.harness.programs import BIN, VARVE_LAB, Background, run, wait_until
 
 os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}"
 # Under nohup or in the background, the programs would ignore these too. Python's own call works only in the
@@ -45,6 +48,32 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
+TIMED_OUT = pytest.StashKey[bool]()
+
+
+def pytest_runtest_makereport(item, call):
+    if error := call.excinfo:
+        ran_out = error.errisinstance(subprocess.TimeoutExpired) or str(error.value).startswith("Timeout >")
+        item.stash[TIMED_OUT] = ran_out
+
+
+@pytest.fixture(autouse=True)
+def seed():
+    value = int(os.environ.get("VARVE_TEST_SEED") or secrets.randbits(32))
+    print(f"VARVE_TEST_SEED={value}")
+    random.seed(value)
+
+
+def keep_only_logs(folder):
+    """A lab whose owner was killed still runs."""
+    for estate in list(folder.rglob("lab.json")):
+        run(VARVE_LAB, "down", estate.parent, expect=None)
+    for path in list(folder.rglob("*")):
+        if path.is_file() and path.suffix not in (".log", ".jsonl") and path.stem != "sanitizer":
+            with suppress(OSError):
+                path.unlink()
+
+
 @contextmanager
 def scratch(request):
     folder = Path(tempfile.mkdtemp(prefix="varve-test-"))
@@ -57,6 +86,8 @@ def scratch(request):
                 print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-15:], sep="\n")
     if request.session.testsfailed == failures:
         shutil.rmtree(folder)
+    elif request.node.stash.get(TIMED_OUT, False):
+        keep_only_logs(folder)
 
 
 @pytest.fixture

@@ -9,10 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from bench.common import WRONG, Scorecard
 from bench.streams.writes import MAGIC
 from lab.harness.mounts import CAN_MOUNT
 from lab.harness.postgres import PROGRAMS
-from lab.harness.programs import BIN, VARVE, MiB, run
+from lab.harness.programs import BIN, VARVE, MiB, run, run_family
 
 ROOT = Path(__file__).parents[2]
 API = ROOT / "docs/api.md"
@@ -101,6 +102,14 @@ def test_each_command_and_route_has_a_figure_or_a_reason_why_not():
     ] == []
 
 
+@pytest.mark.parametrize("errors", [0, 1])
+def test_a_scorecard_tells_wrong_data_from_a_missed_speed(errors, capsys):
+    score = Scorecard()
+    score.add("wait", 2, most=1)
+    score.add_errors("wrong restores", errors)
+    assert (WRONG in capsys.readouterr().out) == bool(errors)
+
+
 def test_the_reducer_alone(captures):
     assert "rows" in run(BIN / "reducer-bench", captures, "rows").stdout
 
@@ -123,8 +132,10 @@ def test_a_short_run_reaches_its_end(command, folder, captures):
     if module in ("cold_database", "new_disks", "second_site") and not (CAN_MOUNT and PROGRAMS):
         pytest.skip("needs root, FUSE and PostgreSQL")
     arguments += ["--scratch", folder]
-    result = run(sys.executable, "-m", f"bench.{module}", *arguments, cwd=ROOT, expect=None, timeout=800)
+    result = run_family(
+        sys.executable, "-m", f"bench.{module}", *arguments, cwd=ROOT, expect=None, timeout=800
+    )
     assert "Traceback" not in result.stderr, result.stderr
     assert result.returncode == 0 or (result.returncode == 1 and "MISSED" in result.stdout), result.stderr
     assert re.search(r"\d", result.stdout)
-    assert not re.search(r"^wrong restores .*MISSED", result.stdout, re.MULTILINE), result.stdout
+    assert WRONG not in result.stdout, result.stdout + result.stderr

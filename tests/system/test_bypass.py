@@ -167,17 +167,17 @@ def test_a_bypass_of_full_journals_outlasts_a_restart(make_lab):
     lab.wait("g", "shipped")
     lab.set_store(errors=1)
 
-    def takes_more_than_a_journal():
+    def takes_more_than_a_journal(is_held=lambda: True):
         client = host.client("g/a")
         for _ in range(80):
             cookie, deadline = client.aio_pwrite(os.urandom(MiB), 0), time.monotonic() + 8
             while not client.aio_command_completed(cookie):
-                if time.monotonic() > deadline:
+                if time.monotonic() > deadline and is_held():
                     return False
                 client.poll(200)
         return True
 
-    assert not takes_more_than_a_journal()
+    assert not takes_more_than_a_journal(lambda: lab.group("g")["write_limit"] is not None)
     assert outcomes(lab, host) == {"g": "bypassed"}
     assert takes_more_than_a_journal()
     host.kill()

@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from bench.common import peak_memory
+from lab.harness.exports import wait_until_read
 from lab.harness.mounts import CAN_MOUNT
 from lab.harness.programs import VARVE, Background, KiB, MiB, run, wait_until
 
@@ -154,9 +155,12 @@ def test_a_small_read_of_a_disk_whose_queue_is_full(shared_lab, folder):
         disk.pause()
         stack.callback(disk.resume)
         writer.aio_flush()
+        wait_until_read(writer.aio_get_fd())
         time.sleep(0.5)
         for index in range(48):
             scanners[index % 3].aio_pread(nbd.Buffer(64 * KiB), 20 * MiB + index * MiB // 2)
+        for scanner in scanners:
+            wait_until_read(scanner.aio_get_fd())
         time.sleep(0.5)
         cookie = reader.aio_pread(nbd.Buffer(4 * KiB), 50 * MiB)
         assert_serves(host, "full/other")

@@ -26,6 +26,10 @@ def locked_for(bucket, key):
     return bucket.Object(key).object_lock_retain_until_date - datetime.now(timezone.utc)
 
 
+def locked_until(bucket, key, version):
+    return bucket.Object(key).Version(version).head()["ObjectLockRetainUntilDate"]
+
+
 def rob(bucket):
     """Deletes every version that can be, writes over half of the keys and hides the others."""
     listed = list(bucket.object_versions.all())
@@ -51,13 +55,15 @@ def test_history_outlives_a_thief_past_the_first_lock_and_is_adopted(locking_min
     old.load(host, volumes="brief", bytes="4MB").wait()
     old.wait("brief", "shipped")
     doomed = versions(bucket, "packs/")
+    locks = {version: locked_until(bucket, *version) for version in doomed}
     old.load(host, volumes="g", bytes="8MB").wait()
     first = old.bookmark("g", "first")
     old.wait("g", "shipped")
     early = versions(bucket, "packs/") - doomed
     old.varve("group", "delete", "brief", "--yes")
     old.varve("gc")
-    assert doomed and early and doomed <= versions(bucket)
+    assert doomed and early
+    assert all(locks[gone] < datetime.now(timezone.utc) for gone in doomed - versions(bucket))
 
     time.sleep(PERIOD)
     wait_until(lambda: not doomed & versions(bucket), "the garbage to come out of lock and go")

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from lab.harness.points import Point
-from lab.harness.programs import run
+from lab.harness.programs import run_family
 from lab.promises.clocks import MILLISECOND, Clocks
 from lab.promises.editor import PAGE, digest_of, wrong_state
 from lab.promises.events import ClockReading, Edit
@@ -18,17 +18,18 @@ SHARES = 4
 @pytest.mark.long(first=True)
 @pytest.mark.timeout(3100)
 @pytest.mark.parametrize("share", range(SHARES))
-def test_every_promise_holds_under_faults(share):
+def test_every_promise_holds_under_faults(share, folder):
     """Writes must go on while a single fault lasts. How soon is for a run on a quiet machine to judge."""
     kinds = [f"--only={kind.name}" for kind in KINDS[share::SHARES]]
     options = (f"--seed={share}", "--rate=2MB/s", "--journal-size=512MiB", "--slack=inf", "--calm=0")
-    result = run(
+    result = run_family(
         sys.executable,
         "-m",
         "lab.promises",
         "run",
         *options,
         *kinds,
+        f"--scratch={folder}",
         *(["--no-aftermath"] if share > 1 else []),
         cwd=Path(__file__).parents[2],
         timeout=3000,

@@ -75,6 +75,8 @@ def test_a_new_group_ships_nothing_to_an_empty_disk_that_got_every_upload_again(
         lab.create_group("g")
         lab.load(lab.protect("g/v", size=MiB), bytes="1MB").wait()
         lab.varve("wait", "g", "--shipped", "--timeout=8s", expect=None)
+        logs = list(lab.root.glob("logs/node*.log"))
+        wait_until(lambda: any("shipping g: " in log.read_text() for log in logs), "an attempt to ship")
         assert "lost this cluster's label" in lab.varve("gc", expect=1).stderr
 
         gateway.port = real

@@ -15,7 +15,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from lab.harness.exports import free_port
+from lab.harness.exports import free_port, wait_until_read
 from lab.harness.load import AWKWARD
 from lab.harness.programs import VARVE, Background, KiB, MiB, run, wait_until
 
@@ -99,7 +99,7 @@ def test_clients_that_are_halfway_through_a_message(shared_lab):
     clients = [connect() for _ in cases]
     for (connection, _), (message, cut, _, _) in zip(clients, cases):
         connection.sendall(message[:cut])
-    time.sleep(0.5)
+        wait_until_read(connection.fileno())
     host.replace()
     host.replace()
     for (connection, replies), (message, cut, status, body) in zip(clients, cases):

@@ -153,7 +153,8 @@ def test_a_download_ends_with_its_token(shared_lab):
     download = connection.getresponse()
     assert download.status == 200 and len(download.read(MiB)) == MiB
     lab.varve("credentials", "revoke", "leaver", "--yes")
-    time.sleep(1.5)
+    wait_until(lambda: get(lab, "/api/v1/groups", token)[0] == 401, "node3 to refuse the token")
+    time.sleep(1.5)  # A download checks its token once a second.
     with pytest.raises((http.client.IncompleteRead, OSError)):
         download.read()
 
