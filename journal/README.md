@@ -36,7 +36,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | --- | --- |
 | [dead-tcp-client-overwrites-a-later-write](bugs/dead-tcp-client-overwrites-a-later-write.md) | [Open](../docs/known-issues.md#lost-data) |
 | [etcd-start-miscounts-a-changing-member](bugs/etcd-start-miscounts-a-changing-member.md) | [Open](../docs/known-issues.md#lost-data) |
-| [lost-journals-take-shipped-writes](bugs/lost-journals-take-shipped-writes.md) | [Open](../docs/known-issues.md#lost-data) |
+| [lost-journals-take-shipped-writes](bugs/lost-journals-take-shipped-writes.md) | Fixed |
 | [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | [Open](../docs/known-issues.md#lost-data) |
 | [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | [Open](../docs/known-issues.md#lost-data) |
 | [adoption-drops-what-absent-nodes-hold](bugs/adoption-drops-what-absent-nodes-hold.md) | [Fixed in part](../docs/known-issues.md#lost-data) |

@@ -1,6 +1,6 @@
 # The loss of a group's journals takes writes that were shipped
 
-**Found by** a model tester, with [the second checker](../second-checker.md). **State:** open.
+**Found by** a model tester, with [the second checker](../second-checker.md). **State:** fixed.
 
 ## How it showed
 
@@ -9,12 +9,26 @@ and `latest` lacked its writes, through the cluster and from the kit. The manual
 
 ## Cause
 
-By reading: a recovery starts from the state under `released/`, which a leader writes only after it has published the catalogue. If no journal has the records in between, `lose_history()` opens the gap there, though etcd and the store have the later catalogue.
+A recovery starts from the state under `released/`, which a leader writes only after it has published the catalogue. If no journal has the records in between, `lose_history()` opens the gap there, though etcd and the store have the later catalogue.
+
+By reading there was a second route. A reader can meet a hole while the shipper already has those records in memory, and the loss was compared only with the released position too.
+
+## Fix
+
+An epoch that comes from disks, or follows a loss, first reads the committed catalogue (`node/log/last_commit.h`). If that has more than the log would keep, it is released, and the change of epoch begins again from there.
+The swap then expects that catalogue's revision, and raises its term. So no commit of the old leader lands in between, or afterwards.
+
+| Option | Verdict |
+| --- | --- |
+| Replay from the catalogue, and leave the release to the shipper | The spans would lack records after the released one. A second recovery takes that hole for a jump, and with the spans kept, each read of them notes the loss again |
+| Publish the catalogue before releasing it | A failover would wait for the store |
+| Only expect the revision | A leader that still runs fences again with its old term, and commits what the gap has taken |
+| **Release it, and fence in the swap** | Built |
+
+## Cost
+
+One more read of etcd in such a change, and none in an ordinary failover. That release skips the bucket's proof of the commit, and if the store is down, the lag leaves that commit out until it is published. Both need every copy of some of its records to be gone.
 
 ## Test
 
-[The case](../../tests/known_issues/loss/lost-journals-take-shipped-writes.py).
-
-## What was tried
-
-No fix has been tried: it was found as the code was being frozen. The likely one is for an epoch whose log ends before the committed catalogue to start from that catalogue's state, and to expect its revision in the swap.
+`LostJournals.TakeNoWriteThatWasShippedAndNotYetReleased`, which failed without the fix, and [the case](../../tests/known_issues/fixed/lost-journals-take-shipped-writes.py). No test takes the second route.

@@ -14,7 +14,7 @@ ORDER = """
     stored/format stored/fold stored/pack stored/timeline stored/catalogue
     config protocol history history/standby
     host/nbd host/device host/splitter host/service
-    node/access node/journal node/log node/link node/index node/reduce node/catalogue node/history node/ship
+    node/access node/journal node/catalogue node/log node/link node/index node/reduce node/history node/ship
     node/hosts node/lock node/collect node/mirror node/etcd node/admin node/web node/wiring
     cli
 """.split()

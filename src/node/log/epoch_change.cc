@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "node/log/choose_nodes.h"
+#include "node/log/last_commit.h"
 #include "node/log/log_notes.h"
 #include "node/log/lost_labels.h"
 #include "node/log/noted_vouches.h"
@@ -192,6 +193,12 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   return snapshot;
 }
 
+// The last record that the next epoch's snapshot comes after.
+LogMark last_kept(const LogEnd& end, const std::optional<LostTail>& loss) {
+  const LogMark last = end.tail.end();
+  return loss && loss->first <= last.position ? LogMark{loss->first - 1, loss->hash} : last;
+}
+
 // The spans that hold the old records, once the tail is on `holders`.
 std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
                                  const std::vector<Holder>& holders, Position unwanted,
@@ -332,6 +339,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     log.heard = co_await ask_nodes_for_refusals(context, group.id, note.value.refusals.as_of, others);
   }
   if (!heard.gaps.empty() && heard.as_of > end.tail.end().position) end.cut_short = end.from_disks = true;
+  std::optional<LastCommit> last_commit;
+  if (change.from != Epoch{} && (end.from_disks || change.loss)) {
+    last_commit = co_await LastCommit::load(context.kv, group);
+    co_await last_commit->require_no_later_than(last_kept(end, change.loss).position, context.kv, released);
+  }
   std::optional<Timestamp> unconfirmed;
   if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies.size());
   const std::set<VolumeId> cleared = co_await clear_silent_volumes(context, end);
@@ -379,6 +391,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
         .changes = {{placement_key(group.id), encode(next.placement)}}};
     if (end.rests_on) swap.expect.emplace_back(notes_key(old.value.leader()), end.rests_on->revision);
+    if (last_commit) last_commit->fence(swap, open.epoch);
     if (co_await swap_placement(context.kv, group.id, swap, open.epoch)) break;
     const std::pair before(old.revision, released.revision);
     log = co_await load_log(context.kv, group, change.from);
