@@ -632,3 +632,15 @@ second_check's excuse 12, plant.py, and a full comparison with its original. The
 | `test_clients_that_are_halfway_through_a_message` waits until the splitter has read each client's bytes | It slept 0.5 s | Not yet checked |
 | Four tests keep their sleeps, and also wait for what each stood for: `test_a_bypass_of_full_journals...`, `test_a_download_ends_with_its_token`, `test_a_small_read_of_a_disk_whose_queue_is_full` and `test_a_new_group_ships_nothing_to_an_empty_disk...` | A slow machine outlasted the sleep | Not yet checked |
 | The promise checker restores up to 48 points at once, where it took 12 or 8. Its last `check` runs beside its `verify`s | Time. The points and the judges are the same | Not yet checked |
+
+## The upgrade from 0.3.0 has left CI
+
+CI built two earlier releases in each run. It now builds the last, 0.5.0, and all tests that began on 0.4.0 begin on that. Eight tests begin on 0.3.0. They are unchanged, but only
+`scripts/upgrade --older` runs them. Not yet checked.
+
+| They show | What stands for them in CI |
+| --- | --- |
+| The advice after the crash of a splitter of 0.3.0 (five) | The unit tests `OlderSplitter.*`, on such a note. They do not type the advice into the real programs |
+| A fill of 0.3.0 that is under way | `finish_the_fill` in `test_stored_formats.py`, on the fixtures of 0.3.0 |
+| A node of 0.3.0 cannot start after the switch | The same test with 0.5.0 |
+| A point that 0.3.0 spoiled is whole once its objects are back | **No fixture.** Only the unit tests of damage, on what this release stores |

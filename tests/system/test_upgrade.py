@@ -29,6 +29,7 @@ RELEASED = os.environ.get("VARVE_RELEASED_BIN", "")
 OLD = Path(RELEASED) / "varve"
 OLDER = Path(os.environ.get("VARVE_OLDER_BIN", "")) / "varve"  # 0.3.0
 pytestmark = [pytest.mark.skipif(not RELEASED, reason="scripts/upgrade runs it"), pytest.mark.long]
+from_older = pytest.mark.skipif(not OLDER.is_absolute(), reason="scripts/upgrade --older runs it")
 
 LONGEST_WAIT = 10 * SECOND
 GAP = {"on_overload": "gap", "max_stall": "1s"}
@@ -497,7 +498,9 @@ def test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_
 
 
 @pytest.mark.parametrize(
-    "old, code, words", [(OLD, 1, "install the new release"), (OLDER, 6, "malformed")], ids=["last", "older"]
+    "old, code, words",
+    [(OLD, 1, "install the new release"), pytest.param(OLDER, 6, "malformed", marks=from_older)],
+    ids=["last", "older"],
 )
 def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_site, old, code, words):
     site = make_site(old, nodes=4)
@@ -523,6 +526,7 @@ def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_s
     site.assert_nothing_was_lost(load, "slow", "gap")
 
 
+@from_older
 @pytest.mark.parametrize(
     "case", ["slow", "slow-and-the-nodes-stop", "slow-and-a-peer-copies", "gap", "gap-and-a-peer-is-stopped"]
 )
@@ -597,6 +601,7 @@ def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes
         lab.assert_exact(point, from_store=True)
 
 
+@from_older
 def test_a_point_that_the_old_release_spoiled_is_whole_once_its_objects_are_back(make_site):
     """With a segment away for 384 commits, and then the newest, it made a checkpoint without a fallback."""
     site = make_site(
@@ -687,6 +692,7 @@ def test_an_estate_with_postgresql(make_site):
         assert len({copy.sql(f"select sum({column}") for column in sums}) == 1
 
 
+@from_older
 def test_a_fill_that_is_under_way_loses_no_write(make_site, folder):
     site = make_site(OLDER)
     lab, content = site.lab, os.urandom(24 * MiB)

@@ -3,7 +3,7 @@ another disk. That release recorded the silence as suspect. This one restores a 
 exit 0, without the write, and says that it "has every acknowledged write".
 
 Right: it is refused without --unproven, or at least not called whole.
-CONTROL=1 makes the history with this release.
+It needs VARVE_RELEASED_BIN to name 0.4.0's programs. CONTROL=1 makes the history with this release.
 """
 
 import os
@@ -16,6 +16,7 @@ from released_lab import RELEASED
 @main
 def scenario():
     if not os.environ.get("CONTROL"):
+        assert "0.4.0" in os.popen(f"{RELEASED}/varve --version").read(), "it needs 0.4.0"
         Lab.programs = RELEASED
     with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
         lab.varve("group", "create", "g")

@@ -1,5 +1,5 @@
-"""A cluster is switched from 0.4.0, and its members of etcd have not been restarted yet. The nodes now seal
-etcd's values, so the process of 0.4.0 beside each member cannot read a revocation. `credentials revoke` exits
+"""A cluster is switched from 0.5.0, and its members of etcd have not been restarted yet. The nodes now seal
+etcd's values, so the process of 0.5.0 beside each member cannot read a revocation. `credentials revoke` exits
 with 0 and no warning, and the revoked node still makes new connections to every member, and reads all keys.
 
 Right: etcd refuses it, and the credentials get their seals once the members have been restarted. CONTROL=1
