@@ -4,7 +4,8 @@
 
 On separate machines, deploy a cluster, and run `hosts` on each host machine and `observe` on any one,
 all with the same --start. Each group has twelve volumes on two hosts. The busiest tenth of the volumes take
-about 55% of the bytes. Afterwards the groups are restored, and compared with their primaries.
+about 55% of the bytes. Afterwards the groups are restored from the store alone, and compared with their
+primaries. bench.where_time_goes makes a table of a run on separate machines.
 """
 
 import argparse
@@ -30,7 +31,7 @@ from lab.harness.cluster import Cluster
 from lab.harness.exports import NbdServer
 from lab.harness.load import ACKNOWLEDGED, Load, Writes
 from lab.harness.points import SECOND
-from lab.harness.programs import VARVE, KiB, MiB
+from lab.harness.programs import VARVE, KiB, MiB, wait_until
 
 VOLUMES_OF_A_HOST = 6
 Figures = dict[str, Any]
@@ -73,6 +74,9 @@ def describe_phase(writes: Writes, trips: list[tuple[int, int]], begin: int, end
         "p99_ms": round(p99, 2),
         "p99_sent_late_ms": round(np.percentile(small["sent"] - small["due"], 99) / 1e6, 2),
         "longest_wait_ms": round(float((due["ended"] - due["sent"]).max()) / 1e6),
+        "bytes": int(due["length"].sum()),
+        "began": begin / SECOND,
+        "saved": int(due["ended"].max()) / SECOND,
     }
     if took := [took for began, took in trips if begin <= began < end]:
         figures["network_p50_ms"], figures["network_p99_ms"] = (np.percentile(took, [50, 99]) / 1e6).round(2)
@@ -80,7 +84,7 @@ def describe_phase(writes: Writes, trips: list[tuple[int, int]], begin: int, end
 
 
 def restores_exactly(cluster: Cluster, group: str) -> bool:
-    images = cluster.restore(f"{group}@latest")
+    images = cluster.restore(f"{group}@latest", from_store=True)
     primaries = list((cluster.dir / group).iterdir())
     same = all(filecmp.cmp(primary, images / primary.name, shallow=False) for primary in primaries)
     shutil.rmtree(images)
@@ -115,12 +119,17 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
         busiest = volumes[0][1].split("/")[0]
         restored = sorted(groups, key=lambda group: group != busiest)[: args.restore]
         phases = phases_of(args.schedule, writes["due"].min())
+        with ThreadPoolExecutor(len(groups)) as waiters:
+            list(waiters.map(lambda group: cluster.wait(group, "shipped", timeout=3600), groups))
+        shipped = time.time()
         figures = {
             "phases": [describe_phase(writes, probe.result(), *at) for at in phases],
             "splitter_cpu_s_per_GB": round(cpu / written * 1e9, 2),
             "splitter_peak_MB": max(peak_memory(host.pid) for host in hosts) // MB,
             "groups_restored": len(restored),
             "exact": all(pool.map(lambda group: restores_exactly(cluster, group), restored)),
+            "shipped": shipped,
+            "restored": time.time(),
         }
     return figures
 
@@ -156,6 +165,9 @@ def observe(cluster: Cluster, node_config: Path, args: argparse.Namespace) -> li
         Sampler(lambda: etcd_requests(node_config), period=1) as etcd,
     ):
         time.sleep((phases[-1][1] - time.time_ns()) / SECOND)
+        if args.statuses:
+            wait_until(lambda: statuses.samples[-1][1]["backlog_bytes"] == 0, "the backlog to drain", 3600)
+            args.statuses.write_text(json.dumps(statuses.samples))
     return [
         describe_samples(
             [status for asked, status in statuses.samples if begin <= asked < end],
@@ -196,8 +208,10 @@ def main() -> int:
     parser.add_argument("--kill-after", type=float, help="for `here`: seconds of load, then a node dies")
     parser.add_argument("--admin-config", type=Path, help="for `hosts` and `observe`")
     parser.add_argument("--host-config", type=Path, help="for `hosts`")
+    parser.add_argument("--kit", type=Path, help="for `hosts`: the recovery kit")
     parser.add_argument("--relay", help="for `hosts`: HOST:PORT of a bench.round_trip, to time the network")
     parser.add_argument("--node-config", type=Path, help="for `observe`, to reach etcd")
+    parser.add_argument("--statuses", type=Path, help="a file for every status, until all is shipped")
     parser.add_argument("--look-every", type=float, default=3, help="seconds between looks at the status (3)")
     args = parser.parse_args()
 
@@ -205,7 +219,7 @@ def main() -> int:
     if args.part == "here":
         figures = run_here(args)
     else:
-        cluster = Cluster(args.scratch / args.name, args.admin_config, Path())
+        cluster = Cluster(args.scratch / args.name, args.admin_config, args.kit)
         if args.part == "hosts":
             figures = run_hosts(cluster, args.host_config, args)
         else:
