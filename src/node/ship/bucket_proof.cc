@@ -141,10 +141,15 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
   const bool has_own_objects = record.objects.sequence == catalogue.sequence;
   bool follows = false;
   bool is_shared = false;
-  // It may have gone to a store without its disk, which has that back by now.
+  Instant seen;
+  Instant followed;
+  // It may have gone to a store without its disk, which has that back by now. So only a look counts that is
+  // no older than the proof of the bucket.
   const auto require_catalogue = [&]() -> Task<> {
-    if (age == Age::kNew && !co_await has_object(bucket_, key))
+    if (!co_await has_object(bucket_, key) &&
+        (age == Age::kNew || !co_await has_object(bucket_, series.key_of(catalogue.sequence))))
       throw Error(ErrorCode::kUnavailable, "the bucket lacks the catalogue that it has just taken");
+    seen = now();
   };
   co_await side_by_side({[&] { return tenancy_.vouch_for(catalogue); }, require_catalogue,
                          [&] { return series.supersede(catalogue.sequence); },
@@ -152,6 +157,7 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
                          [&]() -> Task<> {
                            follows = has_predecessor(catalogue.sequence) &&
                                      co_await has_object(bucket_, series.key_of(catalogue.sequence - 1));
+                           followed = now();
                          },
                          [&]() -> Task<> {
                            if (has_own_objects && age != Age::kReleased) co_await require_objects(record);
@@ -160,6 +166,7 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
     co_await tenancy_.confirm_now();
     co_await require_objects(record);
   }
+  if (!follows || followed - seen > kSameMoment) co_await require_catalogue();
   if (!is_shared) {
     is_outvoted_ = true;
     throw others_.disagreement();

@@ -87,6 +87,44 @@ TEST(EmptyBucket, ACatalogueThatWentThereIsNotCalledShipped) {
   });
 }
 
+// The catalogue is read back from the empty bucket, and all that proves the bucket from the real one.
+TEST(EmptyBucket, NorIsOneThatWasReadBackJustBeforeTheDiskReturned) {
+  for (const bool is_inherited : {false, true}) {
+    SCOPED_TRACE(is_inherited);
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.fill("g", 1);
+      co_await site.write("g", 0, noise(kKiB, 2));
+      const KnownPoint point = co_await site.point("g");
+      Gate gate;
+      if (is_inherited) {
+        site.hook = gate.before("put catalogues/");
+        co_await gate.reached();
+        site.kill(gate.held->node);
+      }
+      std::string taken;
+      Scope returning;
+      site.hook = [&](Request request) -> Task<> {
+        if (taken.empty() && request.what.starts_with("put catalogues/")) {
+          taken = request.what.substr(4);
+          returning.spawn([&, disk = std::exchange(store.objects(), {})]() -> Task<> {
+            co_await sleep_for(300ms);
+            store.objects() = disk;
+          });
+        }
+        if (request.what.starts_with("probe ") && !request.what.ends_with(taken)) co_await returning.join();
+      };
+      HookedStore::sees_probes = true;
+      co_await site.admin.call_leader("g", WaitShippedRequest{.patience = 30s}, 35s);
+      HookedStore::sees_probes = false;
+      site.hook = {};
+      co_await returning.join();
+      EXPECT_FALSE(taken.empty());
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
 // The store loses its disk while an upload that begins with `key` is on its way.
 Task<Objects> empty_under(Site& site, sim::SimStore& store, std::string key, Task<> cause) {
   Gate gate;
