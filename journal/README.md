@@ -223,7 +223,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | --- | --- |
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [latest-can-be-dated-inside-a-bypass](bugs/latest-can-be-dated-inside-a-bypass.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Open](../docs/known-issues.md#wrong-answers) |
@@ -258,6 +257,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [bypassed-moments-are-served](bugs/bypassed-moments-are-served.md) | Fixed |
 | [bypassed-sibling-that-only-attached-is-not-held](bugs/bypassed-sibling-that-only-attached-is-not-held.md) | Fixed |
 | [catalogue-lacks-a-failovers-doubt](bugs/catalogue-lacks-a-failovers-doubt.md) | Fixed |
+| [catalogue-read-back-from-an-empty-store-is-called-shipped](bugs/catalogue-read-back-from-an-empty-store-is-called-shipped.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bugs/change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
 | [clock-step-stretches-a-promise-over-a-bypass](bugs/clock-step-stretches-a-promise-over-a-bypass.md) | Fixed |
 | [clocks-wrong-in-two-steps-mislabel-history](bugs/clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
@@ -307,6 +307,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-record-takes-a-bypasss-warning-away](bugs/late-record-takes-a-bypasss-warning-away.md) | Fixed |
 | [late-thaw-spoils-a-frozen-bookmark](bugs/late-thaw-spoils-a-frozen-bookmark.md) | Fixed |
 | [late-vouch-of-a-sibling-hides-a-bypass](bugs/late-vouch-of-a-sibling-hides-a-bypass.md) | Fixed |
+| [latest-can-be-dated-inside-a-bypass](bugs/latest-can-be-dated-inside-a-bypass.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bugs/latest-is-an-earlier-runs-moment.md) | Fixed |
 | [live-leader-without-etcd-hides-its-gap](bugs/live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [live-old-splitter-lets-a-fill-tear-its-group](bugs/live-old-splitter-lets-a-fill-tear-its-group.md) | Fixed |

@@ -644,3 +644,13 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | A fill of 0.3.0 that is under way | `finish_the_fill` in `test_stored_formats.py`, on the fixtures of 0.3.0 |
 | A node of 0.3.0 cannot start after the switch | The same test with 0.5.0 |
 | A point that 0.3.0 spoiled is whole once its objects are back | **No fixture.** Only the unit tests of damage, on what this release stores |
+
+## The simulator's judges, narrowed
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| No `latest` may have a late write's label, and seed 1118 is no longer expected to fail | [That is fixed](bugs/latest-can-be-dated-inside-a-bypass.md). Stricter | Not yet checked |
+| `LateWrite.ThatHasWaitedThroughABypass...` replaces `ExactOrRefused.TheLabelOfAWrite...` and the known issue's test | The old one demanded that write in `latest`. It was acknowledged only by the bypass, and is now demanded with `--unproven`. Its label must still be refused | Not yet checked |
+| An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | Not yet checked |
+| The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | Not yet checked |
+| The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Not yet checked |

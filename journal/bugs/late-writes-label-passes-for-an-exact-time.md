@@ -16,10 +16,10 @@ The exception is gone for times. `latest` and the write's position still give th
 
 Holding `latest` back to the host's last promise would have given it a true date. It would also have left saved writes out, when a host comes back from a stall and dies before its next check.
 
-## What is left
+## What was left
 
-Such a `latest` is dated when its host was last heard, which can be inside the bypass. It is a whole moment, from before the bypass. The judge allows that date only if it is a late write's own label.
+Such a `latest` was still dated inside the bypass. [That is fixed too](latest-can-be-dated-inside-a-bypass.md), and the rule above now serves only what splitters up to 0.5.0 wrote.
 
 ## Test
 
-`ExactOrRefused.TheLabelOfAWriteThatArrivesInABypassIsNoExactTime`.
+The tests of `LateWrite`.

@@ -203,8 +203,20 @@ void Attachment::on_answer(const FrameBody& answer) {
   }
   sent_ = std::max(sent_, reply.saved);
   progress_ = reply;
+  follow_promises();
   if (sent_ < last_appended()) sending_.request();
   tell_of_change();
+}
+
+// Behind a long queue every answer is late. Each promise then frees the writes that were waiting for it.
+void Attachment::follow_promises() {
+  if (progress_.time <= progress_.promised_until) {
+    promised_ = progress_.saved;
+    late_.reset();
+  } else if (!late_ || late_->time <= progress_.promised_until) {
+    if (late_) promised_ = late_->saved;
+    late_ = progress_;
+  }
 }
 
 void Attachment::tell_of_change() {

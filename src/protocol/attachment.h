@@ -31,6 +31,13 @@ class Attachment final : Channel::Listener {
   // twice a second even without writes. When `doubted` is set, append a kVouch.
   const WriteReply& progress() const { return progress_; }
 
+  // Saved writes after this one arrived late, and must not be acknowledged before the log has a promise that
+  // lasts until awaited_promise(). See bypass_rule.h.
+  WriteId promised() const { return promised_; }
+  std::optional<Timestamp> awaited_promise() const {
+    return late_ ? std::optional(late_->time) : std::nullopt;
+  }
+
   NoteVouchRequest vouch_for_etcd() const { return {group_.id, volume_, session_, progress_.time}; }
 
   // Notified when progress() or failure() changes.
@@ -57,6 +64,7 @@ class Attachment final : Channel::Listener {
   bool awaits_answer() const { return has_asked_ || !unsaved_.empty(); }
   void ask();
   void send_unsent();
+  void follow_promises();
   void tell_of_change();
 
   void on_open() override { sending_.request(); }
@@ -72,6 +80,8 @@ class Attachment final : Channel::Listener {
   std::function<Task<>(Epoch)> keep_;
   Session session_;
   WriteReply progress_;
+  WriteId promised_ = progress_.saved;
+  std::optional<WriteReply> late_;  // The oldest answer that awaits a promise.
   Duration lead_at_most_ = WritesFrame{}.lead_at_most;
   Fifo<Record> unsaved_;
   WriteId step_ends_;  // The leader answers no part of a step, so the window must not hold one back.

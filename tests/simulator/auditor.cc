@@ -382,7 +382,9 @@ void Auditor::check_outages() const {
   // In a `slow` group, only a fault or an operator leaves a saved write in doubt for good.
   const Excuses& excuses = estate_.excuses;
   for (const Outage& doubt : final_.unproven) {
-    const Window when{doubt.from, doubt.to.value_or(Timestamp::max())};
+    const Window when{std::max(doubt.from, final_.first_point.value_or(doubt.from)),
+                      doubt.to.value_or(Timestamp::max())};
+    if (when.to <= when.from) continue;  // It takes no point.
     const bool holds_no_write = std::ranges::all_of(volumes_, [&](const Application* volume) {
       return volume->truth.first_sent_well_after(when.from) >= when.to;
     });
@@ -560,8 +562,7 @@ void Auditor::judge() const {
     const bool is_bypassed = restored.is_unproven && may_fall_to_a_bypass(restored.label);
     const bool may_lack = is_bypassed || (restored.is_unproven && may_lack_writes(at(restored.label).window));
     // A node that has just woken may label a tick too early. The image must then fit the label and the point.
-    Window labelled = at(restored.label).window;
-    labelled.from = std::min(labelled.from, restored.target.sent_by);
+    const Window labelled = at(restored.label).window;
     const bool may_part =
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
     Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});

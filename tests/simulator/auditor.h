@@ -48,8 +48,6 @@ class Auditor {
     bool pinned = false;
     Timestamp saved_by =
         Timestamp::min();  // It must have every write until then, even if it is dated earlier.
-    Timestamp sent_by =
-        Timestamp::max();  // If its last write is labelled inside a bypass: the start of that.
   };
   struct Restored {
     Target target;

@@ -22,9 +22,8 @@ void Auditor::date_by_last_word(Target& target, const RestoredPoint& point) cons
   for (const Excuses::Bypass& bypass : estate_.excuses.bypasses) {
     if (bypass.group != group_.name || bypass.ended <= point.label) continue;
     target.saved_by = std::min(target.saved_by, bypass.order.from);
-    if (point.ends_with_late_write) target.sent_by = std::min(target.sent_by, bypass.order.from);
   }
-  target.window.from = std::min({target.window.from, at(point.label).window.from, target.sent_by});
+  target.window.from = std::min(target.window.from, at(point.label).window.from);
 }
 
 }  // namespace varve::sim

@@ -13,8 +13,6 @@ struct KnownSeed {
   std::string_view bug;        // Its name in docs/known-issues.md. Its file in journal/bugs/ has the trace.
 };
 
-inline constexpr std::array kKnownSeeds{
-    KnownSeed{1118, "g0@the standby's moment (as of 14.154015)", "latest-can-be-dated-inside-a-bypass"},
-};
+inline constexpr std::array<KnownSeed, 0> kKnownSeeds{};
 
 }  // namespace varve::sim

@@ -63,11 +63,12 @@ Task<bool> Mover::move_to_a_new_disk() {
       }
       co_await sleep_for(spread(world_, 1ms, 2s));
       if (loses_its_map_) co_await state_.remove(group_.name + "@v.pending");
+      has_lost_its_map_ = loses_its_map_;
     }
     co_await live(std::bind_front(&Mover::settle_down, this));
   } catch (const Error& error) {
     const bool is_half_filled = std::string_view(error.what()).find("half filled") != std::string_view::npos;
-    require(loses_its_map_ && options_.fills && is_half_filled, "at {} the move of {} failed: {}",
+    require(has_lost_its_map_ && options_.fills && is_half_filled, "at {} the move of {} failed: {}",
             clock_text(world_.true_time()), group_.name, error.what());
     co_return false;
   }
@@ -82,7 +83,7 @@ void Mover::choose_disk() {
   if (world_.chance(0.5)) state_.wipe();
   saved_ = origin_.image;
   unseen_flaw_.reset();
-  may_read_flaw_ = false;
+  may_read_flaw_ = has_lost_its_map_ = false;
   if (is_wrong_) {
     unseen_flaw_ = options_.checked_first + world_.below(saved_.size() - options_.checked_first);
     ++saved_[*unseen_flaw_];
@@ -111,7 +112,7 @@ Task<> Mover::live(Work work) {
     try {
       co_await work(*splitter.exports().begin()->second);
     } catch (const Error& error) {
-      const bool may_be_withheld = is_wrong_ || (loses_its_map_ && !options_.fills);
+      const bool may_be_withheld = is_wrong_ || (has_lost_its_map_ && !options_.fills);
       if (!may_be_withheld ||
           std::string_view(error.what()).find("failed the check") == std::string_view::npos)
         throw;
@@ -155,7 +156,7 @@ Task<> Mover::settle_down(nbd::Export& volume) {
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
     if (!status || !status->state.is_protected()) continue;
     const VolumeState& state = status->state.volumes.begin()->second;
-    if (!state.is_filling && !state.unchecked_since) break;
+    if (!state.is_filling && !state.unchecked_since && !state.rechecked_since) break;
   }
   co_await read(volume, {0, saved_.size()});
   require(disk_->content() == Bytes(Image(saved_)), "the disk of {} is called whole, and is not",
@@ -225,10 +226,10 @@ Task<> Mover::judge(Keepsake keepsake, bool is_final) {
       if (keepsake.unseen_flaw) as_seen[*keepsake.unseen_flaw] = origin_.image[*keepsake.unseen_flaw];
       const Image& image = point.images.at("v");
       co_return require(image == keepsake.image || image == as_seen ||
-                            (is_wrong_ && (!is_final || loses_its_map_) && point.caveats.is_unproven),
+                            (is_wrong_ && (!is_final || has_lost_its_map_) && point.caveats.is_unproven),
                         "{}@{} is not what its disk held", group_.name, keepsake.bookmark);
     } catch (const Error& error) {
-      if (error.code() == ErrorCode::kInGap && (is_wrong_ || loses_its_map_)) co_return;
+      if (error.code() == ErrorCode::kInGap && (is_wrong_ || has_lost_its_map_)) co_return;
       if (error.code() != ErrorCode::kUnavailable) throw;
     }
     co_await sleep_for(200ms);

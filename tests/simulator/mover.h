@@ -48,6 +48,7 @@ class Mover {
   splitter::SplitterOptions options_;
   bool is_wrong_ = false;                // The disk does not hold its origin.
   std::optional<uint64_t> unseen_flaw_;  // Where it is wrong, until the application has read or written that.
+  bool has_lost_its_map_ = false;
   bool may_read_flaw_ = false;  // Its operator has consented, or nothing tells that byte from a write.
   bool loses_its_map_ = false;
   Image saved_;  // Each byte of the volume is as in one of these two.

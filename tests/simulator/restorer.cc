@@ -114,11 +114,7 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
   const std::vector<Outage> unproven = source.newest_state().unproven_stretches();
   if (const Outage* stretch = find_outage(unproven, asked))
     estate.excuses.called_unproven[group].push_back({stretch->from + 1ns, asked});
-  for (const Silence& silence : silences(source.newest_state())) {
-    restored.has_silent_host = true;
-    restored.ends_with_late_write |=
-        silence.since < silence.written_at && silence.written_at == restored.label;
-  }
+  restored.has_silent_host = !silences(source.newest_state()).empty();
   restored.resolved = estate.world.true_time();
   if (!from_store) co_await source.hold(restored.label);
   try {

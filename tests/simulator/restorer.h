@@ -14,7 +14,6 @@ struct RestoredPoint {
   Images images;
   Caveats caveats;
   bool has_silent_host = false;
-  bool ends_with_late_write = false;  // One of that host's, which arrived in its silence.
 };
 
 Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store);

@@ -146,7 +146,9 @@ Task<> StandbyMachine::catch_up(std::deque<Auditor>& auditors, bool was_adopted)
     auto held = co_await audit(group, auditors[index]);
     // Across an adoption it cannot tell a moment that a gap has since taken in from one that the bucket has
     // lost. So it keeps those bytes, until it is told to drop them.
-    if (was_adopted && held && results[group].trouble &&
+    const std::optional<Error> refusal = results[group].trouble;
+    if (was_adopted && held && refusal &&
+        std::string_view(refusal->what()).starts_with("the bucket has gone back") &&
         co_await failure_of(restore_point(estate_, group, held->time, true)) == ErrorCode::kInGap) {
       co_await with_service(0s, run_once, group);
       held = co_await audit(group, auditors[index]);

@@ -53,17 +53,26 @@ BypassOutcome judge(const Group& group) {
 
 Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::string user) {
   co_await host.bypasses.open();
-  ++host.bypasses.orders;
-  const Defer ended([&] { --host.bypasses.orders; });
   std::map<std::string, Group> groups;
   for (Volume& volume : volumes) {
     if (!volume.has_ended()) groups[volume.name().group].push_back(&volume.protection());
   }
   BypassOutcomes outcomes;
+  std::multiset<std::string>& ordered = host.bypasses.ordered;
+  std::set<std::string> spared;
+  for (const auto& [name, group] : groups) ordered.insert(name);
+  const Defer ended([&] {
+    for (const auto& [name, group] : groups) {
+      if (!spared.contains(name)) ordered.extract(name);
+    }
+  });
   co_await parallel_for(groups.size(), groups.size(), [&](size_t index) -> Task<> {
     const auto& [name, group] = *std::next(groups.begin(), static_cast<ptrdiff_t>(index));
     const bool answers = co_await log_answers(group);
     outcomes[name] = answers ? BypassOutcome{Kind::kNotNeeded} : judge(group);
+    if (outcomes[name].kind == Kind::kBypassed) co_return;
+    spared.insert(name);  // Its writes must not wait for the other groups' verdicts.
+    ordered.extract(name);
   });
 
   BypassAct act{runtime().wall_time(), std::move(user)};

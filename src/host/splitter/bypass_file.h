@@ -1,6 +1,8 @@
 // The bypasses that are not over, or that the audit log has yet to hear of.
 #pragma once
 
+#include <set>
+
 #include "base/io/disk.h"
 #include "host/splitter/boot_marks.h"
 #include "protocol/bypass_messages.h"
@@ -37,8 +39,8 @@ class BypassFile {
   Task<> record(BypassAct act, std::map<std::string, Timestamp> log_times,
                 std::function<bool(const std::string&)> begin);
 
-  std::shared_ptr<BootMarks> rights;  // One for each volume that may bypass.
-  size_t orders = 0;                  // That are under way. Meanwhile no check promises anything.
+  std::shared_ptr<BootMarks> rights;   // One for each volume that may bypass.
+  std::multiset<std::string> ordered;  // Groups that an order may yet bypass. Their checks promise nothing.
 
  private:
   Task<> save(const StoredBypasses& content);

@@ -224,6 +224,7 @@ Task<> Protection::join() {
     throw Error(ErrorCode::kUnavailable, "its disk was read unchecked meanwhile");
   note_.went_alone.reset();
   path.log_to(*log_);
+  promise_on_demand();
   note_acknowledged();
   stage_ = is_serving() ? Stage::kServing : Stage::kStarting;
   co_await race(path.settle(), until_log_fails());

@@ -135,6 +135,7 @@ class Protection {
   Task<> interrupt_start_for_bypass(Instant began);
   bool can_ask_to_bypass(const WriteReply& progress) const;
   Timestamp no_bypass_until() const;
+  void promise_on_demand();
   uint64_t mark_of_right() const;
   void recall_right_to_bypass();
   void allow_bypass();

@@ -63,8 +63,23 @@ bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
 }
 
 Timestamp Protection::no_bypass_until() const {
-  if (replica_.host.bypasses.orders > 0 || unreported_bypass()) return {};
+  if (replica_.host.bypasses.ordered.contains(replica_.name.group) || unreported_bypass()) return {};
   return std::max(replica_.clean_now().in_log, log_->progress().time) + kWaitBeforeBypass;
+}
+
+// The next check would do, but it may be a second away, or wait for a disk.
+void Protection::promise_on_demand() {
+  log_->on_progress([this, sent = Timestamp{}]() mutable {
+    const std::optional<Timestamp> awaited = log_->awaited_promise();
+    if (!awaited || *awaited <= sent || !replica_.path.waiting_since() || no_bypass_until() < *awaited)
+      return;
+    sent = no_bypass_until();
+    const Checked checked{.noted = replica_.ledger.noted(),
+                          .acknowledged = Acknowledged{},
+                          .no_bypass_until = sent,
+                          .used_only_checked = !has_used_unchecked_};
+    log_->append(make_record(RecordKind::kChecked, encode(checked)));
+  });
 }
 
 uint64_t Protection::mark_of_right() const { return right_mark(replica_); }

@@ -194,7 +194,7 @@ size_t WritePath::count_ready() const {
 }
 
 bool WritePath::is_ready(const Change& change) const {
-  return change.state != State::kUnsaved || (log_ != nullptr && change.write <= log_->progress().saved);
+  return change.state != State::kUnsaved || (log_ != nullptr && change.write <= log_->promised());
 }
 
 Task<> WritePath::relay(Attachment& log) {

@@ -99,7 +99,7 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
                      found->id,
                      {request.volume, caller.name, request.session, request.size, 0, request.lineage,
                       Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen, request.state_id,
-                      request.origin_change, request.no_longer_named},
+                      request.origin_change, request.no_longer_named, true},
                      (!may_have_a_splitter(found->state) || found->state.given_up) &&
                          found->state.session != request.session});
   }

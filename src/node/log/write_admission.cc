@@ -197,7 +197,8 @@ void WriteAdmission::append(Feed& feed, size_t count) {
                          leader_->released().position,
                          volume.phase == VolumePhase::kFirstCopy,
                          volume.write_hash,
-                         bypass_needs(head)};
+                         bypass_needs(head),
+                         may_acknowledge_until(head, volume)};
   if (reply.position <= leader_->committed().position) return feed.back.answer(reply);
   if (std::exchange(feed.last_answer, reply.position) != reply.position)
     answers_.push_back({&feed, feed.head.session, feed.back.channel(), reply});

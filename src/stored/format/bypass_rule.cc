@@ -26,6 +26,7 @@ Timestamp cut_at_step(const GroupState& state, const VolumeState& volume, Timest
 
 void note_splitter(VolumeState& volume, const Attach& details) {
   volume.splitter = details.state_id == 0 ? 0 : checksum(as_view(details.host), details.state_id) | 1;
+  volume.awaits_promises = volume.awaits_promises || details.awaits_promises;
 }
 
 void count_splitters(GroupState& state) {
@@ -86,6 +87,17 @@ bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time) {
   return volume.may_bypass && time > before + kWaitBeforeBypass;
 }
 
+// Only its own promise counts: a step of the clocks may yet cut a sibling's back to before this write.
+Timestamp may_acknowledge_until(const GroupState& state, const VolumeState& volume) {
+  const Timestamp promised = volume.no_bypass_until.value_or(Timestamp{});
+  const auto may_take_it_alone = [&](const auto& entry) {
+    return entry.second.may_bypass && entry.second.splitter == volume.splitter;
+  };
+  const bool must_wait = volume.written_at > promised && volume.phase == VolumePhase::kProtected &&
+                         std::ranges::any_of(state.volumes, may_take_it_alone);
+  return must_wait ? promised : Timestamp::max();
+}
+
 std::vector<Silence> silences(const GroupState& state) {
   std::map<uint64_t, Silence> by_splitter;  // Its volumes go alone together, so any of them speaks for all.
   for (const auto& [id, volume] : state.volumes) {
@@ -93,7 +105,7 @@ std::vector<Silence> silences(const GroupState& state) {
     silence.splitter = volume.splitter;
     if (volume.may_bypass || volume.no_bypass_until)  // A new one has promised nothing.
       silence.since = std::max(silence.since, cut_at_step(state, volume, promised_until(volume)));
-    silence.written_at = std::max(silence.written_at, volume.written_at);
+    if (!volume.awaits_promises) silence.written_at = std::max(silence.written_at, volume.written_at);
     if (volume.may_bypass && volume.phase != VolumePhase::kFirstCopy) silence.host = volume.awaited_host();
   }
   std::vector<Silence> found;

@@ -34,12 +34,19 @@ void note_new_right(const GroupState& state, VolumeState& volume);
 // this one ends a silence that the store may know of.
 bool note_promise(VolumeState& volume, const Checked& checked, Timestamp time);
 
+// A write that arrives after its splitter's last promise may have waited through a bypass, so its label dates
+// nothing. It is acknowledged only once a promise covers that label. So the moment at which the promises end
+// has every acknowledged write. Returns that moment, or the end of time if no write of the volume must wait.
+Timestamp may_acknowledge_until(const GroupState& state, const VolumeState& volume);
+
 // A splitter that may bypass, and whose last promise has run out.
 struct Silence {
   uint64_t splitter = 0;
   std::string host;
   Timestamp since;
-  Timestamp written_at;  // Its last change. Even one that arrived late was sent before any bypass.
+
+  // Its last change, if it does not await promises. One that arrived late may then have been acknowledged.
+  Timestamp written_at;
 
   Timestamp whole_until() const { return std::max(since, written_at); }
 };
