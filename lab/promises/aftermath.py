@@ -100,8 +100,9 @@ class Aftermath:
             self.lab.wait(point.group, "protected")
             self.lab.varve("rollback", point)
         self.judge_live(point, images, f"with {victim} killed")
-        for moment in self.moments_of_change(point.group, undo.latest):
-            self.judge_whole(moment, before, images)
+        with ThreadPoolExecutor(RESTORES_AT_ONCE) as pool:
+            moments = self.moments_of_change(point.group, undo.latest)
+            list(pool.map(lambda moment: self.judge_whole(moment, before, images), moments))
         self.lab.varve("rollback", undo)
         self.judge_live(undo, before, "to undo it")
 

@@ -62,7 +62,11 @@ ChildProcess::~ChildProcess() {
   waitpid(pid_, nullptr, 0);
 }
 
-void ChildProcess::signal(int number) const { kill(pid_, number); }
+void ChildProcess::signal(int number) const {
+  kill(pid_, number);
+  // On a busy machine its threads go on answering for a while.
+  if (number == SIGSTOP) waitpid(pid_, nullptr, WUNTRACED);
+}
 
 bool is_installed(const std::string& program) {
   const char* path = std::getenv("PATH");
