@@ -12,6 +12,9 @@ struct RedoBatch {
   std::vector<std::pair<VolumeId, Range>> zeros;
   std::vector<Filled> writes;  // In order of address.
 
+  // For each volume on a device, a checksum of what both replace. None before 0.6.0.
+  std::map<VolumeId, uint64_t> replaced;
+
   // What `writes` cover of one volume. Neighbours are joined.
   std::vector<Range> written_in(VolumeId volume) const;
 };
