@@ -20,6 +20,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kBetweenLooks = 1s;
+constexpr Duration kBetweenSearches = 10s;
 constexpr size_t kMostOpeners = 1000;
 
 // One process's openings of a file, of any kind, that it has not closed.
@@ -90,8 +91,7 @@ class Reports {
     if (!is_named || !mark(file)) {
       const std::string reason = std::generic_category().message(errno);
       if (!std::exchange(has_complained_, true))
-        spdlog::info("the kernel will not report other programs' writes to {}: {}", file.path().string(),
-                     reason);
+        spdlog::info("fanotify will not watch {}, so inotify does: {}", file.path().string(), reason);
       return {};
     }
     return counts_.try_emplace(key_of(&file_system.f_fsid, *handle)).first->first;
@@ -168,16 +168,43 @@ class Reports {
 
 }  // namespace
 
-WriteAlarm::WriteAlarm(const Descriptor& file) : file_(file), key_(Reports::of_process().add(file)) {}
+WriteAlarm::WriteAlarm(const Descriptor& file) : file_(file), key_(Reports::of_process().add(file)) {
+  if (!key_.empty()) return;
+  plain_ = PlainWatch::begin(file);
+  if (!plain_)
+    spdlog::warn("the kernel will not report other programs' writes to {}: allow fanotify or inotify",
+                 file.path().string());
+}
 
 WriteAlarm::~WriteAlarm() { Reports::of_process().remove(key_); }
 
 void WriteAlarm::watch(int process) { openers_[process] = Instant::clock::now(); }
 
 WriteAlarm::Reading WriteAlarm::read() {
+  if (key_.empty()) return read_plainly(Instant::clock::now());
   const Heard heard = Reports::of_process().take(key_);
   const Instant time = Instant::clock::now();
   for (const int process : heard.openers) openers_.try_emplace(process, time + kBetweenLooks);
+  look_at_openers(time);
+  Instant opened = std::min(time, heard.closed_after);
+  for (const int process : writers_)
+    opened = std::min(opened, Reports::of_process().opened_after(key_, process));
+  return {heard.writes, heard.closes, writers_.empty() ? 0 : *writers_.begin(), time - opened};
+}
+
+// Nothing says when a writer opened the file.
+WriteAlarm::Reading WriteAlarm::read_plainly(Instant time) {
+  const PlainWatch::Counts counts = plain_ ? plain_->read() : PlainWatch::Counts{};
+  if (time - searched_at_ >= kBetweenSearches) {
+    for (const int process : writers_of(file_, std::exchange(searched_at_, time))) openers_[process] = time;
+  }
+  look_at_openers(time);
+  const bool was_shared = std::exchange(closes_, counts.closes) != counts.closes || !writers_.empty();
+  return {counts.writes, counts.closes, writers_.empty() ? 0 : *writers_.begin(),
+          was_shared ? time - began_ : Duration{}};
+}
+
+void WriteAlarm::look_at_openers(Instant time) {
   for (auto opener = openers_.begin(); opener != openers_.end();) {
     auto& [process, due] = *opener;
     if (time < due) {
@@ -190,10 +217,6 @@ WriteAlarm::Reading WriteAlarm::read() {
       opener = openers_.erase(opener);
     }
   }
-  Instant opened = std::min(time, heard.closed_after);
-  for (const int process : writers_)
-    opened = std::min(opened, Reports::of_process().opened_after(key_, process));
-  return {heard.writes, heard.closes, writers_.empty() ? 0 : *writers_.begin(), time - opened};
 }
 
 }  // namespace varve

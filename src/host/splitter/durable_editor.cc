@@ -67,6 +67,7 @@ void DurableEditor::use_cache_of_file() const {
 
 // A write of the same range replaces an earlier one. One that overlaps it otherwise waits for it.
 void DurableEditor::write_directly(std::span<const Edit> edits) const {
+  const WriteAlarm::OwnWrite own(alarm_);
   std::vector<DirectWrite> writes;
   for (const Edit& edit : edits) {
     const Range range{edit.record.offset, edit.record.length};
@@ -126,7 +127,7 @@ void DurableEditor::write_in_whole_blocks(std::span<const Edit> edits) const {
   }
   std::vector<DirectWrite> writes;
   for (const Range& stretch : stretches) {
-    Buffer content(stretch.length);
+    Buffer content = stretch.length > kHugePage ? allocate_pages(stretch.length) : Buffer(stretch.length);
     const auto place_of = [&](uint64_t offset) { return content.data() + (offset - stretch.offset); };
     for (const Range& kept : written.gaps_in(stretch)) copy_bytes(read_present(kept), place_of(kept.offset));
     for (const Edit& edit : edits) {
@@ -136,6 +137,7 @@ void DurableEditor::write_in_whole_blocks(std::span<const Edit> edits) const {
     writes.push_back({stretch.offset, content.share()});
   }
   if (!set_direct(true)) throw_errno("cannot write " + file_.path().string());
+  const WriteAlarm::OwnWrite own(alarm_);
   write_all_at_once(file_, writes);
 }
 
@@ -148,6 +150,7 @@ Bytes DurableEditor::read_present(Range range) const {
 
 void DurableEditor::make_one(const Edit& edit, std::atomic<uint64_t>& size) const {
   use_cache_of_file();
+  const WriteAlarm::OwnWrite own(alarm_);
   const Record& record = edit.record;
   if (record.kind == RecordKind::kResize) {
     if (!sector_size_) file_.truncate(record.length);

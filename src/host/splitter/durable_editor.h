@@ -13,6 +13,7 @@
 #include <shared_mutex>
 
 #include "base/io/descriptor.h"
+#include "base/io/write_alarm.h"
 #include "host/splitter/edit_batch.h"
 
 namespace varve::splitter {
@@ -23,8 +24,9 @@ bool drops_pages_after_direct_writes(const Descriptor& file);
 class DurableEditor {
  public:
   // It turns O_DIRECT on and off for `file`, so that must not be read. `sector_size` is set for a device.
-  DurableEditor(const Descriptor& file, std::optional<uint32_t> sector_size)
-      : file_(file), sector_size_(sector_size) {}
+  DurableEditor(const Descriptor& file, std::optional<uint32_t> sector_size,
+                const WriteAlarm* alarm = nullptr)
+      : file_(file), sector_size_(sector_size), alarm_(alarm) {}
 
   // As Primary's apply() and sync(). A resize sets `size`.
   void make(std::span<const Edit> edits, std::atomic<uint64_t>& size);
@@ -47,6 +49,7 @@ class DurableEditor {
 
   const Descriptor& file_;
   const std::optional<uint32_t> sector_size_;
+  const WriteAlarm* alarm_;
   const bool writes_directly_ = sector_size_ || drops_pages_after_direct_writes(file_);
   std::shared_mutex alone_;  // Shared by syncs, and by batches of whole blocks.
   std::atomic<int> sync_errno_ = 0;

@@ -171,7 +171,7 @@ class OpenPrimary : public nbd::Source {
 
   // A device drops its cached pages only when a direct write begins. For a file, see DurableEditor.
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
-  DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
+  DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt, &tracer_.alarm()};
   std::atomic<uint64_t> size_ = 0;
   const uint64_t size_at_open_ = real_size();
   std::atomic<bool> is_part_ = false;

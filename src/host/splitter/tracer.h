@@ -14,6 +14,8 @@ class Tracer {
 
   bool is_device() const { return !device_.empty(); }
 
+  const WriteAlarm& alarm() const { return alarm_; }
+
   // As Primary's.
   const std::string& identity() const { return identity_; }
 
