@@ -24,17 +24,40 @@ A write that fits in 2 MiB is no longer divided.
 
 It costs such a write up to two reads of the disk, which a batch makes all at once in a file. That was not timed.
 
+## Writes of any size
+
+A write of over 2 MiB was still divided, since an aligned copy of 32 MiB for each batch took too much memory. But no copy is needed: the NBD server maps the memory of such a request, so it is aligned already, and now goes to the kernel in one call.
+One that is not whole blocks was copied anyway, and that copy is now aligned. `test_memory_stays_bounded_under_the_largest_requests` keeps its bound.
+
 ## What is left
 
 | Still in part | Why |
 | --- | --- |
-| A write whose blocks take over 2 MiB | An aligned copy of 32 MiB for each batch [took too much memory](../never-roll-forward.md#wrong-guesses) |
-| A write in a file's last block, if that is not whole, or on a file system other than ext4, XFS and btrfs | It goes through the cache |
-| A zeroing on a device, or where the file system cannot punch holes | It takes several calls |
-| Any write at a power cut | As on any disk |
+| Any write at a power cut | A disk writes only a sector whole |
+| A write that reaches a file's last block, if that is not whole, or on a file system other than ext4, XFS and btrfs | It goes through the cache, and the kernel ends a killed process's write between two pages |
+| A zeroing that a device or a file system cannot make in one call | Writing its zeros in one call would fill a thin disk, and no call writes the 4 GiB that it may cover |
 
-Only a start that finishes the write would close these. It would have to tell that from a disk that has gone back, which is why rolling forward was given up.
+## Why no design could mend the rest
 
-## Test
+In these cases nothing keeps the primary from holding a part of the write. A helper process would outlive the splitter, but not a kill of its whole service, nor the power. The application then reads that part, and builds on it. So a later point that had all or none of the write would be a disk that the application never had. That leaves one way: a start that finishes the write, or undoes it, on the primary.
 
-`DurableEditor.AKillLeavesNoWriteInPart`. The system test no longer excuses a tear. `tests/known_issues/wrong/kill-tears-an-unacknowledged-write.py` has a write of 32 MiB, and is expected to fail.
+| | One history | The other |
+| --- | --- | --- |
+| 1 | A write of two sectors is in the log, and not acknowledged | The same |
+| 2 | The power fails when the device has the first sector | It fails when the device has both |
+| 3 | Nobody touches the device | A repair, run on it from another boot, puts the second sector's old bytes back |
+| 4 | The splitter starts | The same |
+
+The log, the state directory and the device are the same in both, and no count of writes outlasts a boot. Finishing the write destroys the second history's repair. Undoing it destroys the repair of a third, in which the write never began and the repair made the first sector what it is.
+The manual promises that [a start keeps what another program wrote](../../docs/primaries.md), and [rolling forward](../never-roll-forward.md) was given up for the losses that came of breaking that. After a kill the same holds on a file, whose time within 3 s of the crash may be the splitter's own work.
+
+| What would narrow it | Why it is not built |
+| --- | --- |
+| Finish a write if each of its sectors holds the old bytes or the new | That is the overwrite above, only rarer. The old bytes are in the store, so each start after a crash would wait for that, and for ever once they are thinned away |
+| A second copy of each write in the state directory | It spares the store, doubles the host's writes, and overwrites the same repair |
+
+The checker should weigh that this rests on the manual's promise about other programs' bytes, and that the last row of what is left could be narrowed at a thin disk's expense.
+
+## Tests
+
+`DurableEditor.AKillLeavesNoWriteInPart`, with writes of 1 and 9 MiB, and `tests/known_issues/fixed/kill-tears-an-unacknowledged-write.py`, with 32 MiB. The case of the same name in `wrong/` has its primary on tmpfs, and is expected to fail.

@@ -105,3 +105,22 @@ Each is honest afterwards, and none is built. A warning can only cover both hist
 | The same, only for a crash's downtime | Every busy host overwrites something before its comparison ends, so each crash would mark its downtime. It leaves the other machine and the other name |
 | The same, before a gap's copy | Each stall of a `gap` group would mark up to a week |
 | After a crash, keep checksums before overwrites, as a recheck does | It finds the write made just after a crash, with no false warning. But until the comparison ends each first write to a range waits for a read and a sync, so it is not free |
+
+## Why no design could mend the rest
+
+There are two parts, and only one is an impossibility.
+
+**The restore is the promised one.** A restore returns "exactly the saved writes before that point", and a write is saved only once it sits in two journals and is acknowledged. The unseen write passed no splitter, so it was never saved. The moments in between have every saved write, in order, and nothing else.
+A restore that had the unseen write would break that promise, and so would refusing these moments: protection did not lapse for any write that it was given. All that another design could add is a warning that the disk also held something else.
+
+**No design gives that warning in every case.** Take any design, and a range that it does not read between two instants.
+
+| | One history | The other |
+| --- | --- | --- |
+| 1 | Another machine writes the range | Nobody does |
+| 2 | A moment is bookmarked, from any host of the group or from none | The same |
+| 3 | That machine puts the old bytes back | Nobody does |
+
+Everything that Varve can read, then or later, is the same in both. So a warning covers both, which is every moment of every volume, or neither.
+
+Where the application, and not the writer, takes the bytes away, a read before each write would find them, as [the check above](#a-second-models-check-of-the-unseen-writer) says. That would narrow a courtesy, at the price of a read on every write. It would change no restored byte, and leave this limit as it is.

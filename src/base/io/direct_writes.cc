@@ -91,24 +91,29 @@ void write_wave(const Descriptor& file, std::vector<DirectWrite> writes) {
   for (const DirectWrite& write : aligned) file.write_from(write.content, write.offset);
 }
 
+// A client's large write comes in aligned memory, so it is seldom copied.
+void write_large(const Descriptor& file, const DirectWrite& write) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(write.content.data()) % kDirectAlignment == 0;
+  file.write_from(is_aligned ? write.content : aligned_copy({write.content}), write.offset);
+}
+
 }  // namespace
 
-// The aligned copy takes one huge page at a time, however large the writes are. A kill can come between two
-// waves, so only a write that fits in none is cut.
+// The aligned copy takes one huge page at a time. A kill can come between two calls, so no write is divided.
 void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writes) {
   std::vector<DirectWrite> wave;
   size_t room = kHugePage;
   for (const DirectWrite& write : writes) {
-    for (size_t at = 0; at < write.content.size();) {
-      const size_t length = std::min<size_t>(kHugePage, write.content.size() - at);
-      if (length > room || wave.size() == kDepth) {
-        write_wave(file, std::exchange(wave, {}));
-        room = kHugePage;
-      }
-      wave.push_back({write.offset + at, write.content.slice(at, length)});
-      at += length;
-      room -= length;
+    if (write.content.size() > kHugePage) {
+      write_large(file, write);
+      continue;
     }
+    if (write.content.size() > room || wave.size() == kDepth) {
+      write_wave(file, std::exchange(wave, {}));
+      room = kHugePage;
+    }
+    wave.push_back(write);
+    room -= write.content.size();
   }
   if (!wave.empty()) write_wave(file, std::move(wave));
 }

@@ -1,23 +1,28 @@
-"""A splitter is killed while it writes 32 MiB to the primary. The next `latest` has a part of that write.
+"""A splitter is killed while it writes to a primary on tmpfs. The next `latest` has a part of that write.
 
-Right: it has all of that write, or none. CONTROL=1 writes 1 MiB.
+Right: it has all of that write, or none. CONTROL=1 leaves the primary on the lab's disk.
 """
 
 import os
+import shutil
 import time
+from pathlib import Path
 
 import nbd
-from case_lab import Lab, MiB, main
+from case_lab import Lab, MiB, main, sh
 
 OFFSET = 1907
 
 
 @main
 def scenario():
-    length = (1 if os.environ.get("CONTROL") else 32) * MiB
+    length = 32 * MiB
     with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
         lab.varve("group", "create", "g")
         primary = lab.primary("v", bytes(40 * MiB))
+        if not os.environ.get("CONTROL"):
+            sh("mount", "-t", "tmpfs", "primaries", "/dev/shm")  # The case has its own mounts.
+            primary = Path(shutil.move(primary, "/dev/shm"))
         host = lab.protect("h", f"g/v={primary}")
         for value in range(1, 6):
             lab.varve("wait", "g", "--protected")

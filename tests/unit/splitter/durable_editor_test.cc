@@ -56,11 +56,12 @@ TEST(DurableEditor, EditsOfAnyAlignmentAreMadeAsIfInOrder) {
 
 // The editor's process is killed as soon as the first byte of its write can be seen.
 TEST(DurableEditor, AKillLeavesNoWriteInPart) {
-  constexpr Range kWritten{1907, kMiB};
-  for (int round = 0; round < 20; ++round) {
-    EditedFile edited(2 * kMiB);
+  constexpr std::array<Range, 3> kRanges{{{1907, kMiB}, {1907, 9 * kMiB}, {4 * kKiB, 9 * kMiB}}};
+  for (size_t round = 0; round < 20 * kRanges.size(); ++round) {
+    const Range written = kRanges.at(round % kRanges.size());
+    EditedFile edited(10 * kMiB);
     if (!drops_pages_after_direct_writes(edited.file)) GTEST_SKIP() << "this file system is written by pages";
-    const Edit edit{make_write(kWritten.offset, filled(kWritten.length, 7))};
+    const Edit edit{make_write(written.offset, filled(written.length, 7))};
     const pid_t child = fork();
     ASSERT_GE(child, 0);
     if (child == 0) {
@@ -68,11 +69,11 @@ TEST(DurableEditor, AKillLeavesNoWriteInPart) {
       _exit(0);
     }
     siginfo_t ended{};
-    while (ended.si_pid == 0 && is_all_zero(edited.reader.read(kWritten.offset, 1)))
+    while (ended.si_pid == 0 && is_all_zero(edited.reader.read(written.offset, 1)))
       waitid(P_PID, child, &ended, WEXITED | WNOHANG | WNOWAIT);
     kill(child, SIGKILL);
     waitpid(child, nullptr, 0);
-    ASSERT_TRUE(edited.reader.read(kWritten.offset, kWritten.length) == edit.record.payload);
+    ASSERT_TRUE(edited.reader.read(written.offset, written.length) == edit.record.payload);
   }
 }
 
