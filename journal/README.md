@@ -228,7 +228,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | Fixed |
 | [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [kill-tears-an-unacknowledged-write](bugs/kill-tears-an-unacknowledged-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
@@ -326,6 +326,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [move-ends-a-wait-for-a-dead-splitter](bugs/move-ends-a-wait-for-a-dead-splitter.md) | Fixed |
 | [native-aio-write-goes-unseen](bugs/native-aio-write-goes-unseen.md) | Fixed |
 | [new-file-with-the-old-inode-passes-for-the-primary](bugs/new-file-with-the-old-inode-passes-for-the-primary.md) | Fixed |
+| [no-fanotify-hides-an-outside-write](bugs/no-fanotify-hides-an-outside-write.md) | Fixed |
 | [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bugs/one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-answer-sets-the-time](bugs/one-slow-answer-sets-the-time.md) | Fixed |
@@ -666,7 +667,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [upgrade-promise-is-too-wide](bugs/upgrade-promise-is-too-wide.md) | [Open](../docs/known-issues.md#the-rest) |
 | [absent-objects-leave-a-comparison-unproven](bugs/absent-objects-leave-a-comparison-unproven.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [failover-in-a-store-outage-hides-the-lag](bugs/failover-in-a-store-outage-hides-the-lag.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [held-back-latest-shows-protected](bugs/held-back-latest-shows-protected.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [held-back-latest-shows-protected](bugs/held-back-latest-shows-protected.md) | Fixed |
 | [interrupted-check-leaves-moments-unproven](bugs/interrupted-check-leaves-moments-unproven.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [lag-is-unknown-after-a-half-stored-commit](bugs/lag-is-unknown-after-a-half-stored-commit.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [overloaded-machine-misses-two-bounds](bugs/overloaded-machine-misses-two-bounds.md) | [Fixed in part](../docs/known-issues.md#the-rest) |

@@ -28,6 +28,10 @@ bool has_whole_blocks(const Extent& extent) {
          (extent.length % kSumBlock == 0 || extent.skip + extent.length == extent.piece.length);
 }
 
+bool may_have_sums(const Extent& extent) {
+  return extent.length == extent.piece.length || has_whole_blocks(extent);
+}
+
 Bytes store_sums(std::span<const uint32_t> sums) {
   std::vector<uint8_t> stored(sums.size_bytes());
   for (size_t i = 0; i < sums.size(); ++i)
@@ -39,8 +43,7 @@ Bytes store_sums(std::span<const uint32_t> sums) {
 
 void DigestList::add(Digest::Kind kind, Range range, std::span<const uint32_t> sums,
                      std::span<const uint32_t> upper) {
-  reply_.digests.push_back({kind, range, static_cast<uint32_t>(sums_.size()), !upper.empty()});
-  if (!upper.empty()) upper_halves_.resize(sums_.size());
+  reply_.digests.push_back({kind, range, static_cast<uint32_t>(sums_.size())});
   upper_halves_.insert(upper_halves_.end(), upper.begin(), upper.end());
   sums_.insert(sums_.end(), sums.begin(), sums.end());
 }
@@ -54,30 +57,24 @@ void DigestList::add_zeros(Range range) {
   }
 }
 
-bool DigestList::add_whole(const Extent& extent) {
-  if (extent.length != extent.piece.length) return false;
-  add(Digest::Kind::kWhole, range_of(extent), {&extent.piece.checksum, 1});
-  return true;
+void DigestList::add_whole(Range range, uint32_t lower, uint32_t upper) {
+  add(Digest::Kind::kWhole, range, {&lower, 1}, {&upper, 1});
 }
 
-bool DigestList::add_from(const BlockSums& stored, const Extent& extent) {
+bool DigestList::add_from(const BlockSums& stored, const Extent& extent, const TakeWhole& whole) {
   const Range piece{extent.piece.offset, extent.piece.length};
   const std::span<const uint32_t> upper = stored.find_upper(piece);
-  if (wants_long_sums_ && upper.empty()) return false;
-  if (wants_long_sums_ && extent.length == piece.length) {
-    add(Digest::Kind::kWhole, range_of(extent), {&extent.piece.checksum, 1}, upper.first(1));
-    return true;
-  }
+  if (upper.empty()) return false;
+  if (extent.length == piece.length && whole(extent, upper.front())) return true;
   const std::span<const uint32_t> sums = stored.find(piece);
   if (sums.empty() || !has_whole_blocks(extent)) return false;
   const size_t first = extent.skip / kSumBlock;
   const size_t count = count_blocks(extent.length);
-  add(Digest::Kind::kBlocks, range_of(extent), sums.subspan(first, count),
-      upper.empty() ? upper : upper.subspan(1 + first, count));
+  add(Digest::Kind::kBlocks, range_of(extent), sums.subspan(first, count), upper.subspan(1 + first, count));
   return true;
 }
 
-Task<Extents> DigestList::add_from_block_sums(Moment& moment, Extents extents) {
+Task<Extents> DigestList::add_from_block_sums(Moment& moment, Extents extents, TakeWhole whole) {
   std::vector<std::span<const Extent>> packs;
   for (auto first = extents.begin(); first != extents.end(); first += std::ssize(packs.back())) {
     packs.emplace_back(first, std::find_if(first, extents.end(), [&](const Extent& later) {
@@ -88,18 +85,14 @@ Task<Extents> DigestList::add_from_block_sums(Moment& moment, Extents extents) {
   co_await parallel_for(packs.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
     const PackId pack = packs[index].front().piece.pack;
     auto stored = std::make_shared<const BlockSums>();
-    bool is_unreadable = false;
     try {
-      if (pack != kJournalPack && (wants_long_sums_ || std::ranges::any_of(packs[index], has_whole_blocks)))
+      if (pack != kJournalPack && std::ranges::any_of(packs[index], may_have_sums))
         stored = co_await moment.source().archive().packs.block_sums(pack);
     } catch (const PackError& error) {
       spdlog::debug("left to the read that follows: {}", error.what());
-      is_unreadable = true;
     }
     for (const Extent& extent : packs[index]) {
-      // A disk may be the only copy of what history has lost, so it must not be refused for that.
-      if (is_unreadable && wants_long_sums_ && pack != kLostPack && add_whole(extent)) continue;
-      if (!add_from(*stored, extent)) left[index].push_back(extent);
+      if (!add_from(*stored, extent, whole)) left[index].push_back(extent);
     }
   });
   extents.clear();
@@ -126,6 +119,7 @@ Task<> DigestList::add_from_data(Moment& moment, std::span<const Extent> extents
   }
   reply_.digests.resize(digests_before);
   sums_.resize(sums_before);
+  upper_halves_.resize(sums_before);
   if (bytes <= kDamageGrain || extents.size() == 1) {
     for (const Extent& extent : extents) add_damaged(range_of(extent));
     co_return;

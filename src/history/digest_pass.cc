@@ -18,8 +18,13 @@ constexpr uint64_t kRoomForStep = 64 * kMiB;
 constexpr size_t kExtentsInMemory = 256 * kKiB;
 constexpr uint64_t kDamageGrain = kMiB;
 
-// It bounds the scratch file to 3 GiB.
-constexpr uint64_t kMostSorted = 64 * kMiB;
+// It bounds the two scratch files to 3 GiB.
+constexpr uint64_t kMostSorted = 32 * kMiB;
+
+// A whole piece and both halves of its sum, in a form that an ExtentSorter puts in the volume's order.
+Extent by_address(const Extent& whole, uint32_t upper) {
+  return {.skip = upper, .piece = {{}, whole.offset, whole.piece.length, whole.piece.checksum}};
+}
 
 }  // namespace
 
@@ -28,7 +33,8 @@ DigestPass::DigestPass(std::shared_ptr<GroupReader> group, Position newest, Dige
     : group_(std::move(group)),
       newest_(newest),
       request_(std::move(first)),
-      sorter_(scratch, kExtentsInMemory) {
+      sorter_(scratch, kExtentsInMemory),
+      whole_(scratch, kExtentsInMemory) {
   work_.spawn([this]() -> Task<> {
     try {
       co_await run();
@@ -66,13 +72,25 @@ Task<> DigestPass::run() {
   co_await (goes_back() && !request_.is_exact ? walk_differences() : walk(request_.ranges));
   co_await parallel_for(kFetchesAtOnce, kFetchesAtOnce,
                         [this](size_t) { return goes_back() ? send_sorted() : digest_sorted(); });
+  co_await send_whole();
   co_await hand_over({}, Digests::State::kLast);
 }
 
 Task<> DigestPass::digest_sorted() {
   for (Extents extents; !(extents = co_await next_sorted(kBytesInStep)).empty();) {
-    DigestList list(request_);
-    if (request_.check == 0) extents = co_await list.add_from_block_sums(*moment_, std::move(extents));
+    DigestList list;
+    if (request_.check == 0) {
+      Extents whole;
+      const auto take_whole = [&](const Extent& extent, uint32_t upper) {
+        const Range place{extent.offset, extent.length};
+        if (request_.is_in_cells && first_cell(place) != place) return false;
+        whole.push_back(by_address(extent, upper));
+        return true;
+      };
+      extents = co_await list.add_from_block_sums(*moment_, std::move(extents), take_whole);
+      const auto turn = co_await adding_whole_.acquire();
+      co_await whole_.add(whole);
+    }
     {
       uint64_t unpacked = 0;
       for (const Extent& extent : extents) unpacked += extent.piece.length;
@@ -81,6 +99,21 @@ Task<> DigestPass::digest_sorted() {
     }
     co_await hand_over(std::move(list));
   }
+}
+
+Task<> DigestPass::send_whole() {
+  DigestList list;
+  uint64_t bytes = 0;
+  for (Extents extents; !(extents = co_await whole_.next()).empty();) {
+    for (const Extent& extent : extents) {
+      list.add_whole({extent.piece.offset, extent.piece.length}, extent.piece.checksum, extent.skip);
+      bytes += extent.piece.length;
+      if (list.size() < kDigestsInStep && bytes < kBytesInStep) continue;
+      bytes = 0;
+      co_await hand_over(std::exchange(list, {}));
+    }
+  }
+  if (list.size() > 0) co_await hand_over(std::move(list));
 }
 
 Task<> DigestPass::send_sorted() {
@@ -179,7 +212,6 @@ Task<std::pair<Scan, bool>> DigestPass::scan(Range rest) {
 Task<> DigestPass::sort_out(const Extents& scanned, Range range, DigestList& list) {
   Extents extents;
   append_within(scanned, range_of(request_.volume, range.offset, range.end()), extents);
-  Extents later;
   uint64_t at = range.offset;
   const auto skip_to = [&](uint64_t offset) {
     if (at < offset) list.add_zeros(Range::between(at, offset));
@@ -187,16 +219,11 @@ Task<> DigestPass::sort_out(const Extents& scanned, Range range, DigestList& lis
   for (const Extent& extent : extents) {
     skip_to(extent.offset);
     at = extent.end();
-    const Range place{extent.offset, extent.length};
-    const bool is_too_long = request_.is_in_cells && first_cell(place) != place;
-    if (goes_back() || request_.check != 0 || request_.wants_long_sums || is_too_long ||
-        extent.piece.pack == kLostPack || !list.add_whole(extent))
-      later.push_back(extent);
     if (list.size() >= kDigestsInStep) co_await hand_over(std::exchange(list, {}));
   }
   skip_to(range.end());
-  sorted_count_ += later.size();
-  co_await sorter_.add(later);
+  sorted_count_ += extents.size();
+  co_await sorter_.add(extents);
 }
 
 Task<Extents> DigestPass::next_sorted(uint64_t most_bytes) {

@@ -1,7 +1,8 @@
 // Answers the DigestVolumeRequests of one pass.
 //
-// It first walks the ranges in order, and gives what the timeline alone can tell. The other extents are
-// sorted by piece meanwhile, so that it then visits each pack once, however large the volume.
+// It first walks the ranges in order, and gives their zeros. The extents are sorted by piece meanwhile, so
+// that it then visits each pack once, however large the volume. Most are whole pieces, and their sums are
+// sorted back into the volume's order, so that the host reads its disk in that.
 #pragma once
 
 #include "history/digest_list.h"
@@ -25,6 +26,7 @@ class DigestPass {
   Task<> walk(std::span<const Range> ranges);
   Task<> walk_differences();
   Task<> digest_sorted();
+  Task<> send_whole();
   Task<> send_sorted();
   bool goes_back() const { return request_.back_to != Position{}; }
   Task<std::pair<Scan, bool>> scan(Range rest);
@@ -43,6 +45,8 @@ class DigestPass {
   Extents sorted_;
   size_t taken_ = 0;
   Semaphore taking_{1};
+  ExtentSorter whole_;  // See by_address().
+  Semaphore adding_whole_{1};
 
   std::map<uint64_t, Digests> replies_;  // The last step that was asked for, and the next few.
   uint64_t made_ = 0;

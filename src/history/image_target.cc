@@ -95,16 +95,13 @@ Task<> ImageTarget::zero(Extents holes) {
   });
 }
 
-// A checksum covers a whole piece, so a part of one is fetched again.
-Task<Extents> ImageTarget::lacking(Extents written) {
+Task<std::vector<uint64_t>> ImageTarget::checksums(Extents written) {
+  std::vector<uint64_t> sums;
   co_await offload(Pool::kBlocking, [&] {
-    std::erase_if(written, [&](const Extent& extent) {
-      return extent.length == extent.piece.length &&
-             piece_checksum(images_.at(extent.volume)->file().read(extent.offset, extent.length)) ==
-                 extent.piece.checksum;
-    });
+    for (const Extent& extent : written)
+      sums.push_back(checksum(images_.at(extent.volume)->file().read(extent.offset, extent.length)));
   });
-  co_return written;
+  co_return sums;
 }
 
 Task<> ImageTarget::reached(Piece /*done*/) { return sync(); }

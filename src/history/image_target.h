@@ -20,7 +20,7 @@ class ImageTarget : public RestoreTarget {
   Task<> expect_scattered(Extents runs) override;
   Task<> write(std::vector<Filled> parts) override;
   Task<> zero(Extents holes) override;
-  Task<Extents> lacking(Extents written) override;
+  Task<std::vector<uint64_t>> checksums(Extents written) override;
   Task<> reached(Piece done) override;
 
   Task<> sync();

@@ -1,5 +1,7 @@
 #include "history/restore.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kSaveEvery = 5s;
 constexpr uint64_t kPartsOfVolume = 16;
 constexpr size_t kPartsInFlight = 8;
+constexpr size_t kPacksInFlight = 32;
 
 constexpr uint64_t kShortestScattered = kMiB;
 constexpr uint64_t kSmallExtent = 128 * kKiB;
@@ -29,6 +32,16 @@ Extents scattered_runs(const Extents& sorted) {
   }
   return runs;
 }
+
+// A piece that the target seems to hold waits in the sorter too, until its pack can confirm the rest of its
+// checksum. It has no length then, and that rest in place of its `skip`.
+Extent as_unconfirmed(Extent whole, uint64_t sum) {
+  whole.length = 0;
+  whole.skip = upper_half(sum);
+  return whole;
+}
+
+bool is_unconfirmed(const Extent& extent) { return extent.length == 0; }
 
 class Restore {
  public:
@@ -60,7 +73,7 @@ class Restore {
     }
     if (options_.progress) options_.progress(done_, total_);
     co_await target_.expect_scattered(std::move(scattered_));
-    OrderedFetch how{.next = [this] { return sorter_.next(); },
+    OrderedFetch how{.next = std::bind_front(&Restore::next_lacking, this),
                      .use = std::bind_front(&Restore::write, this),
                      .reached = std::bind_front(&Restore::save_progress, this),
                      .batch_bytes = options_.batch_bytes,
@@ -85,18 +98,17 @@ class Restore {
         skip_to(extent.offset);
         at = extent.end();
         total_ += extent.length;
-        if (was_written(extent)) written.push_back(extent);
+        if (may_be_kept(extent)) written.push_back(extent);
       }
       skip_to(scan.end.offset);
-      std::erase_if(scan.extents, [&](const Extent& extent) { return was_written(extent); });
+      std::erase_if(scan.extents, [&](const Extent& extent) { return may_be_kept(extent); });
       co_await target_.zero(std::move(holes));
       std::ranges::copy(scattered_runs(scan.extents), std::back_inserter(scattered_));
-      for (const Extent& extent : written) done_ += extent.length;
-      if (!written.empty()) {
-        for (const Extent& extent : co_await target_.lacking(std::move(written))) {
-          done_ -= extent.length;
-          scan.extents.push_back(extent);
-        }
+      const std::vector<uint64_t> sums = co_await target_.checksums(written);
+      for (size_t i = 0; i < written.size(); ++i) {
+        const bool matches = i < sums.size() && static_cast<uint32_t>(sums[i]) == written[i].piece.checksum;
+        scan.extents.push_back(matches ? as_unconfirmed(written[i], sums[i]) : written[i]);
+        if (matches) done_ += written[i].length;
       }
       const auto turn = co_await sorting_.acquire();
       co_await sorter_.add(scan.extents);
@@ -115,10 +127,43 @@ class Restore {
   }
 
   // What is in the journals is always written again: an earlier run may have seen a newer catalogue, in which
-  // a pack that it never reached held those bytes.
-  bool was_written(const Extent& extent) const {
+  // a pack that it never reached held those bytes. So is a part of a piece, since a checksum covers all of
+  // it.
+  bool may_be_kept(const Extent& extent) const {
     return options_.resume_after && extent.piece.pack != kJournalPack &&
-           extent.piece <= *options_.resume_after;
+           extent.piece <= *options_.resume_after && extent.length == extent.piece.length;
+  }
+
+  Task<Extents> next_lacking() {
+    for (Extents extents; !(extents = co_await sorter_.next()).empty();) {
+      std::vector<std::vector<Extent*>> packs;
+      for (Extent& extent : extents) {
+        if (!is_unconfirmed(extent)) continue;
+        if (packs.empty() || packs.back().back()->piece.pack != extent.piece.pack) packs.emplace_back();
+        packs.back().push_back(&extent);
+      }
+      co_await parallel_for(packs.size(), kPacksInFlight, [&](size_t i) { return confirm(packs[i]); });
+      std::erase_if(extents, is_unconfirmed);
+      if (!extents.empty()) co_return extents;
+    }
+    co_return Extents{};
+  }
+
+  // They are of one pack. Those that it does not confirm get their length back.
+  Task<> confirm(std::span<Extent* const> extents) {
+    auto sums = std::make_shared<const BlockSums>();
+    try {
+      sums = co_await moment_.source().archive().packs.block_sums(extents.front()->piece.pack);
+    } catch (const PackError& error) {
+      spdlog::debug("left to the read that follows: {}", error.what());
+    }
+    for (Extent* extent : extents) {
+      const std::span<const uint32_t> upper = sums->find_upper({extent->piece.offset, extent->piece.length});
+      if (!upper.empty() && upper.front() == extent->skip) continue;
+      extent->skip = 0;
+      extent->length = extent->piece.length;
+      done_ -= extent->length;
+    }
   }
 
   Task<> write(std::vector<Filled> parts) {

@@ -28,8 +28,8 @@ class RestoreTarget {
   // Ranges that no write will cover, in order.
   virtual Task<> zero(Extents holes) = 0;
 
-  // Of extents that an earlier restore wrote, those that it cannot show to be there still.
-  virtual Task<Extents> lacking(Extents written) { co_return written; }
+  // The checksum() of what it holds in each of those, which an earlier restore wrote. It may give none.
+  virtual Task<std::vector<uint64_t>> checksums(Extents /*written*/) { co_return {}; }
 
   // Every piece up to `done` has been written. Once that is durable, a later restore may go on after it.
   virtual Task<> reached(Piece done) = 0;

@@ -27,7 +27,6 @@ struct Digest {
   Kind kind = Kind::kZeros;
   Range range;
   uint32_t first_sum = 0;  // Its index in the reply's.
-  bool is_long = false;    // Its sums have upper halves.
 };
 
 struct Digests {
@@ -46,7 +45,7 @@ struct Digests {
   uint64_t end = 0;             // With kLast: the pass has covered its ranges up to here.
   Bytes content;
   std::string trouble;  // With kStalled.
-  Bytes upper_halves;   // As `sums`, and at the same places: the rest of each checksum().
+  Bytes upper_halves;   // As `sums`, and at the same places: the rest of each checksum(). Not for kContent.
 };
 
 // One step of a pass, which covers each byte of `ranges` once, at one moment, in whatever order is cheapest.
@@ -70,10 +69,6 @@ struct DigestVolumeRequest {
   bool is_exact = false;  // The moment is `at` itself. With `back_to`, it gives all of any number of ranges.
   std::optional<Origin> origin;  // Lets a host make an exact pass over that volume at that position.
   bool is_in_cells = false;      // No sum covers more than one cell.
-
-  // Whole pieces get long sums too, unless their pack cannot be read. So they come in the order of their
-  // packs.
-  bool wants_long_sums = false;
 };
 
 struct VolumeAtPoint {

@@ -45,6 +45,7 @@ SHORT_RUNS = [
     "night ample --uplink 0.5 --burst 10 --moments 2 --out {folder}/night.json",
     "overhead --bytes 2MB",
     "peers --subjects varve nbdkit --jobs read8k --rounds 1 --seconds 0.5 --megabytes 8",
+    "rechecks --volumes 2 --size 1 --rate 0.2MB/s --unaligned",
     "replacing --volumes 4 --rate 1MB/s --rounds 1",
     "restarts --faults 2 --hosts 2",
     "restore fresh --size 16",

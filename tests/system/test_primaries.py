@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -277,3 +278,37 @@ def test_a_gap_needs_no_room_on_the_state_directorys_disk(lab, folder):
         lab.wait("g", "protected")
     finally:
         run("umount", "--lazy", state)
+
+
+def assert_waits_for_an_exact_time(lab):
+    time_given = lab.json("wait", "g", "--protected", "--timeout=180s", timeout=240)["time"]
+    assert (lab.restore(f"g@{time_given}") / "v.img").read_bytes() == lab.primary("g/v").read_bytes()
+
+
+def test_a_comparison_after_a_crash_shows_and_is_waited_for(make_lab):
+    lab = make_lab(store_latency="1ms-5ms", store_errors=0)
+    lab.create_group("g")
+    lab.primary("g/v").write_bytes(os.urandom(MiB))
+    host = lab.protect("g/v")
+    lab.wait("g", "shipped")
+    host.kill()
+    lab.kill(*(nodes := lab.names("node")))
+    lab.start_together(*nodes)
+    lab.pause("store")
+    host.start()
+    wait_until(lambda: "being compared" in lab.varve("status", expect=None).stdout, "the comparison to show")
+    assert "still comparing" in lab.varve("wait", "g", "--protected", "--timeout=10s", expect=3).stderr
+    lab.resume("store")
+    assert_waits_for_an_exact_time(lab)
+
+
+def test_a_wait_beside_a_dead_splitter_of_a_gap_group_gives_a_time_that_restores(make_lab):
+    lab = make_lab(store_latency="1ms-5ms", store_errors=0)
+    lab.create_group("g", on_overload="gap")
+    host = lab.protect("g/v", size=MiB)
+    host.kill()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(assert_waits_for_an_exact_time, lab)
+        lab.varve("wait", "g", "--protected", "--timeout=1s", expect=3)
+        host.start()
+        waiting.result()

@@ -43,8 +43,7 @@ Task<std::optional<std::string>> ContentCheck::compare(const VolumeView& view,
                                       .volume = view.id,
                                       .at = point ? exact : view.position,
                                       .ranges = {span},
-                                      .is_exact = point.has_value(),
-                                      .wants_long_sums = true};
+                                      .is_exact = point.has_value()};
     if (auto difference = co_await compare_span(request, reached)) co_return difference;
   }
   co_return std::nullopt;

@@ -95,15 +95,15 @@ class Check {
       const ByteView have =
           there.empty() ? ByteView() : content.view().subspan(there.offset - origin, there.length);
       const bool is_same =
-          digest.kind == Digest::Kind::kZeros ? is_all_zero(have) : has_sum(have, digest, next_sum++);
+          digest.kind == Digest::Kind::kZeros ? is_all_zero(have) : has_sum(have, next_sum++);
       if (!is_same) differs_(cell);
     }
   }
 
-  bool has_sum(ByteView content, const Digest& digest, size_t index) const {
+  bool has_sum(ByteView content, size_t index) const {
     const uint64_t sum = checksum(content);
     return static_cast<uint32_t>(sum) == sum_at(reply_, index) &&
-           (!digest.is_long || upper_half(sum) == half_at(reply_.upper_halves, index));
+           upper_half(sum) == half_at(reply_.upper_halves, index);
   }
 
   Primary& primary_;

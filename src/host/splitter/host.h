@@ -22,7 +22,8 @@ struct Host {
   Timestamp supersedes_until;  // These two are as in SplitterOptions.
   Claims claims;
   Semaphore history_reads{16};  // In MiB of replies.
-  Semaphore rechecking{1};
+  Semaphore comparing{1};       // Volumes, in the background,
+  Semaphore rechecking{8};      // and those whose moments are refused meanwhile.
   Semaphore checking_content{8};
   std::set<std::string> inherited;  // As in SplitterOptions.
   Semaphore rolling_back{8};        // Volumes, each of which holds one reply.

@@ -429,7 +429,6 @@ Task<> OriginWork::check_ranges(std::vector<Range> ranges) {
     co_await disk_.map().commit(std::move(change));
   };
   DigestVolumeRequest request = request_for(std::move(ranges));
-  request.wants_long_sums = true;
   co_await read_digests(replica_.host.cluster, std::move(request), use);
   if (disk_.map()->sums.size() > kMostSums) co_await check_sums();
 }

@@ -2,10 +2,11 @@
 #pragma once
 
 #include "host/splitter/protection.h"
+#include "host/splitter/sum_check.h"
 
 namespace varve::splitter {
 
 // Covers every change that has been submitted. Returns once the log knows of any difference.
-Task<> compare_overwritten(Replica& replica, Protection& protection);
+Task<> compare_overwritten(Replica& replica, Protection& protection, DamagePatience& patience);
 
 }  // namespace varve::splitter

@@ -10,7 +10,8 @@ namespace varve::splitter {
 namespace {
 
 constexpr Duration kLookEvery = 5s;
-constexpr Duration kPauseAfterFailure = 30s;
+constexpr Duration kFirstPause = 1s;  // After a failure. It doubles.
+constexpr Duration kLongestPause = 30s;
 constexpr Duration kAskLogEvery = 1h;
 constexpr Duration kGlance = 100ms;
 
@@ -24,7 +25,9 @@ constexpr uint64_t kMostPassesAwaited = 3;
 constexpr Duration kSpread = 24h;
 
 // Progress is noted after each. A pack's checksums are fetched once for each span that needs them.
-constexpr uint64_t kSpan = 256 * kGiB;
+// A failure loses all of one, so they are shorter after that.
+constexpr uint64_t kLongestSpan = 256 * kGiB;
+constexpr uint64_t kShortestSpan = kGiB;
 
 Error held_by(int64_t process) {
   return {ErrorCode::kFailed,
@@ -37,23 +40,31 @@ Error held_by(int64_t process) {
 
 Task<> Rechecker::run() {
   const Duration head_start(runtime().random() % kSpread.count());
-  for (bool has_searched = false;; co_await awaited_.wait_for(kLookEvery)) {
+  bool has_searched = false;
+  uint64_t span = kLongestSpan;
+  for (Duration pause = kFirstPause;;) {
     try {
       if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
-      if (!protection_.is_protected()) continue;
+      if (!protection_.is_protected()) {
+        co_await awaited_.wait_for(note_.recheck && !protection_.has_ended() ? kGlance : kLookEvery);
+        continue;
+      }
       Overwritten& overwritten = replica_.ledger.overwritten();
       if (!note_.recheck && overwritten.is_in_use()) co_await overwritten.discard();
       // One that opened it under the splitter which this has replaced.
       if (!std::exchange(has_searched, true)) co_await replica_.primary.search_for_writers();
       if ((!is_due() || !note_.comparison.unread.empty()) && now() >= ask_log_at_)
         co_await consult_schedule(head_start);
-      while (is_due()) co_await compare_next_span();
+      for (; is_due(); span = std::min(2 * span, kLongestSpan)) co_await compare_next_span(span);
+      pause = kFirstPause;
+      co_await awaited_.wait_for(kLookEvery);
       continue;
     } catch (const Error& error) {
       spdlog::warn("comparing {} with its history: {}; trying again", replica_.name.text(), error.what());
       failure_ = error;
     }
-    co_await awaited_.wait_for(kPauseAfterFailure);
+    span = std::max(span / 4, kShortestSpan);
+    co_await awaited_.wait_for(std::exchange(pause, std::min(2 * pause, kLongestPause)));
   }
 }
 
@@ -128,10 +139,11 @@ Task<Semaphore::Permit> Rechecker::take_turn() {
     if (waiters_ == 0) co_await awaited_.wait();
     co_return co_await replica_.host.rolling_back.acquire();
   };
-  co_return co_await race(replica_.host.rechecking.acquire(), for_a_rollback());
+  Semaphore& turns = note_.recheck ? replica_.host.rechecking : replica_.host.comparing;
+  co_return co_await race(turns.acquire(), for_a_rollback());
 }
 
-Task<> Rechecker::compare_next_span() {
+Task<> Rechecker::compare_next_span(uint64_t length) {
   co_await protection_.wait_until_mirrored();
   const auto turn = co_await take_turn();
   if (!is_due()) co_return;
@@ -148,16 +160,11 @@ Task<> Rechecker::compare_next_span() {
   const bool is_for_doubt = note_.recheck.has_value();
   // What could not be read is tried again once all else has been compared.
   const bool is_retry = !comparison.unread.empty() && comparison.reached >= replica_.primary.size();
-  const Range span = is_retry ? comparison.unread : Range{comparison.reached, kSpan};
+  const Range span = is_retry ? comparison.unread : Range{comparison.reached, length};
   status_ = {.progress = span.offset};
-  VerifyOptions options{.repair = true, .span = span.length, .yields = [this] { return waiters_ == 0; }};
+  const VerifyOptions options{
+      .repair = true, .span = span.length, .yields = [this] { return waiters_ == 0 && !note_.recheck; }};
   Range unread = co_await verify(replica_, protection_, options, status_);
-  // Among many blocks that differ, one may match 32 bits by chance.
-  if (status_.bytes > 0) {
-    status_ = {.progress = span.offset};
-    options.wants_long_sums = true;
-    unread = co_await verify(replica_, protection_, options, status_);
-  }
   if (!is_retry) unread = hull_of(unread, comparison.unread);
   const uint64_t reached = is_retry ? comparison.reached : status_.progress;
   const auto is_outdated = [&] {

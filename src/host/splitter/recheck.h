@@ -3,6 +3,7 @@
 // What differs is copied inside a short gap, and the points since the last comparison become suspect. The
 // note's `recheck` is the exception. It means that the host and every copy of its log stopped at once, so
 // that a difference may be a saved write which the journals dropped. The gap then reaches back to that stop.
+// Moments are refused until it has ended, so it does not yield, and several volumes have theirs at once.
 #pragma once
 
 #include "host/splitter/protection.h"
@@ -34,7 +35,7 @@ class Rechecker {
   Task<> require_no_writer();
   Task<> consult_schedule(Duration head_start);
   Task<Semaphore::Permit> take_turn();
-  Task<> compare_next_span();
+  Task<> compare_next_span(uint64_t length);
 
   Replica& replica_;
   Protection& protection_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kRangesReported = 100;
 constexpr size_t kMostCandidates = 100'000;
+constexpr size_t kReadsAtOnce = 8;
 constexpr Duration kPatience = 2min;
 constexpr Duration kPatienceWithSession = 10s;
 
@@ -60,6 +61,7 @@ class Verification {
       }
       status_.progress = rest.offset;
     }
+    if (is_recheck()) co_await compare_overwritten(replica_, protection_, patience_);
     co_return unread_;
   }
 
@@ -71,6 +73,9 @@ class Verification {
   }
 
  private:
+  bool is_recheck() const { return options_.repair && replica_.ledger.note().recheck; }
+  bool outwaits_damage() const { return is_recheck() && reports_damage_ && !patience_.has_run_out(); }
+
   DigestVolumeRequest request_for(std::vector<Range> ranges) const {
     if (!protection_.is_mirrored())
       throw Error(ErrorCode::kFailed,
@@ -79,8 +84,7 @@ class Verification {
             .volume = protection_.volume(),
             .at = replica_.path.saved_position(),
             .ranges = std::move(ranges),
-            .check = options_.check,
-            .wants_long_sums = options_.wants_long_sums};
+            .check = options_.check};
   }
 
   Task<> check(const Digests& reply, std::function<void(Range)> differs) {
@@ -94,7 +98,8 @@ class Verification {
       co_await check(reply, [&](Range range) { candidates_.add(range); });
       const Duration reading = now() - began;
       for (const Digest& digest : reply.digests) {
-        if (digest.kind == Digest::Kind::kDamaged) damaged_.add(digest.range);
+        if (digest.kind == Digest::Kind::kDamaged)
+          (outwaits_damage() ? candidates_ : damaged_).add(digest.range);
         status_.progress += digest.range.length;
       }
       if (candidates_.count() + damaged_.count() >= kMostCandidates) co_await settle_candidates();
@@ -138,6 +143,7 @@ class Verification {
     const WritePath::Watch watch(replica_.path, Range::between(ranges.front().offset, ranges.back().end()));
     RangeSet wrong;
     RangeSet unclear;
+    RangeSet away;
     const auto differs = [&](Range cell) {
       if (watch.overflowed()) return;
       const std::vector<Range> untouched = watch.untouched_parts(cell);
@@ -145,22 +151,57 @@ class Verification {
     };
     const auto use = [&](const Digests& reply) -> Task<> {
       for (const Digest& digest : reply.digests) {
-        if (digest.kind == Digest::Kind::kDamaged) damaged_.add(digest.range);
+        if (digest.kind == Digest::Kind::kDamaged) (outwaits_damage() ? away : damaged_).add(digest.range);
       }
       if (!watch.overflowed()) co_await check(reply, differs);
     };
     DigestVolumeRequest request = request_for(ranges);
     const std::optional<uint64_t> reached =
         co_await read_digests(replica_.host.cluster, std::move(request), use);
+    if (!reached || watch.overflowed()) co_return false;
+    const std::optional<SumFindings> found = co_await check_as_they_are(unclear.parts_in(kEverything));
+    if (!found) co_return false;
+    for (const Range& range : found->wrong) wrong.add(range);
+    for (const Range& range : found->damaged) (outwaits_damage() ? away : damaged_).add(range);
+    for (const Range& range : found->gone) away.add(range);
     if (wrong.count() > 0) co_await require_no_known_loss();
-    if (!reached || watch.overflowed() || period != replica_.path.logging_period() ||
-        generation != replica_.ledger.generation()) {
+    if (period != replica_.path.logging_period() || generation != replica_.ledger.generation())
       co_return false;
-    }
     for (const Range& range : ranges) candidates_.remove(range.within({0, *reached}));
-    for (const Range& range : unclear.parts_in(kEverything)) candidates_.add(range);
+    for (const Range& range : away.parts_in(kEverything)) candidates_.add(range);
     for (const Range& range : wrong.parts_in(kEverything)) wrong_.add(range);
+    if (away.count() > 0) co_await patience_.pause();
     co_return true;
+  }
+
+  // The watch need only last while the primary is read. Gives nothing if it has overflowed even so.
+  Task<std::optional<SumFindings>> check_as_they_are(std::vector<Range> ranges) {
+    if (ranges.empty()) co_return SumFindings{};
+    const Position at = replica_.path.saved_position();
+    const WritePath::Watch watch(replica_.path, Range::between(ranges.front().offset, ranges.back().end()));
+    std::vector<Overwritten::Sum> sums;
+    co_await parallel_for(ranges.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+      for (uint64_t from = ranges[index].offset; from < ranges[index].end(); from += kMiB) {
+        const Range range = ranges[index].within({from, kMiB}).within({0, replica_.primary.size()});
+        const Bytes content = co_await scan(range);
+        if (watch.overflowed()) co_return;
+        for (const Range& part : watch.untouched_parts({from, content.size()}))
+          sums.push_back(
+              {at, part, Overwritten::checksum_of(content.slice(part.offset - from, part.length))});
+      }
+    });
+    if (watch.overflowed()) co_return std::nullopt;
+    co_return co_await check_sums(replica_, protection_.volume(), std::move(sums), nullptr);
+  }
+
+  // Empty if it cannot be read.
+  Task<Bytes> scan(Range range) {
+    try {
+      if (!range.empty()) co_return co_await replica_.primary.scan(range.offset, range.length);
+    } catch (const Error&) {
+      unread_ = hull_of(unread_, range);
+    }
+    co_return Bytes();
   }
 
   // A gap may have opened of which this splitter has not heard yet.
@@ -173,6 +214,8 @@ class Verification {
   Task<> act_on_findings() {
     const Range volume{0, replica_.primary.size()};
     const std::vector<Range> wrong = std::exchange(wrong_, {}).parts_in(volume);
+    // Sending it again erases the trace of a lost write, as overwriting it does.
+    if (is_recheck() && damaged_.count() > 0) replica_.ledger.note_lost_sum();
     if (!reports_damage_) damaged_ = {};
     const std::vector<Range> damaged = std::exchange(damaged_, {}).parts_in(volume);
     if (wrong.empty() && damaged.empty()) co_return;
@@ -207,6 +250,7 @@ class Verification {
   RangeSet wrong_;
   RangeSet damaged_;
   Range unread_;
+  DamagePatience patience_;
   bool reports_damage_ = true;
   Compared found_{.is_repaired = options_.repair};
 };
@@ -214,9 +258,7 @@ class Verification {
 }  // namespace
 
 Task<Range> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status) {
-  const Range unread = co_await Verification(replica, protection, options, status).run();
-  if (options.repair && replica.ledger.note().recheck) co_await compare_overwritten(replica, protection);
-  co_return unread;
+  co_return co_await Verification(replica, protection, options, status).run();
 }
 
 std::string describe_unread(Range unread) {

@@ -2,6 +2,8 @@
 //
 // A first pass compares everything with one moment, however long that takes, so most of what it finds has
 // merely been written since. Only that is compared again, with the present, and under a watch for new writes.
+// Where those cover only a part of a checksum, the rest is read first, and compared with that instant. So no
+// byte is looked at more than three times, however busy the volume is.
 #pragma once
 
 #include "host/splitter/protection.h"
@@ -19,8 +21,6 @@ struct VerifyOptions {
 
   // While this holds, it leaves the primary and the downlink to others for part of the time.
   std::function<bool()> yields;
-
-  bool wants_long_sums = false;  // As in DigestVolumeRequest.
 };
 
 // Begins at `status.progress`, and fills in `status` as it goes. The log is told of whatever it finds.

@@ -18,7 +18,7 @@ constexpr size_t kBatchBytes = kMiB;
 constexpr uint64_t kReportAfterBytes = 8 * kMiB;
 constexpr uint64_t kLeastCountedBytes = kReportAfterBytes / 256;
 
-// A baseline is renewed before it takes much memory, and before retention can thin its moment away.
+// A baseline is renewed before it takes much memory, and moves on before retention can thin its moment away.
 constexpr size_t kMostChangedRanges = 20'000;
 constexpr Duration kBaselineLasts = 1min;
 
@@ -92,10 +92,12 @@ void WritePath::append(Change& change, std::span<const Change> earlier) {
   // In a gap history differs anyway.
   if (!note.recheck || ledger_.dirty().any() || !note.added_data.empty()) return baseline_.reset();
   if (!baseline_ || baseline_->generation != ledger_.generation() ||
-      baseline_->changed.count() > earlier.size() + kMostChangedRanges ||
-      now() - baseline_->began > kBaselineLasts) {
+      baseline_->changed.count() > earlier.size() + kMostChangedRanges) {
     baseline_ = {log_->progress().position, now(), ledger_.generation()};
     for (const Change& other : earlier) baseline_->changed.add(changed_by(other.edit.record));
+  } else if (now() - baseline_->began > kBaselineLasts) {
+    baseline_->position = log_->progress().position;
+    baseline_->began = now();
   }
   const Range range =
       changed_by(change.edit.record).within(Range::between(note.recheck->reached, UINT64_MAX));

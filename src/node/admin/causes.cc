@@ -124,7 +124,7 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "`varve volume list` shows what is left of it."},
     {kComparing, "comparing", kWarning, kUnprotects, "in-doubt",
      "After a crash, {} is being compared with its history, and new moments are refused until that ends",
-     "It goes on by itself while the splitter runs. `varve wait --shipped` waits for it."},
+     "It goes on by itself while the splitter runs. `varve wait --protected` waits for it."},
     {kFewCopies, "few-copies", kWarning, kNone, "degraded",
      "Some writes of {} have fewer copies than the policy asks",
      "They are copied again by themselves, if enough nodes are up."},

@@ -150,7 +150,11 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
              other.session != Session{} && other.session != session;
     });
     const auto is_running = [](const auto& entry) { return entry.second.pass != nullptr; };
-    if (std::ranges::count_if(digesting_, is_running) >= kMostDigestPasses) {
+    // A comparison begins a second pass in the midst of its first, which cannot end without that.
+    const bool is_second = std::ranges::any_of(digesting_, [&](const auto& entry) {
+      return is_running(entry) && entry.second.group == log.group.id && entry.second.volume == request.volume;
+    });
+    if (std::ranges::count_if(digesting_, is_running) >= (is_second ? 2 : 1) * kMostDigestPasses) {
       co_await sleep_for(1s);
       co_return Digests{.state = Digests::State::kNotYet};
     }

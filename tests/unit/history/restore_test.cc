@@ -1,6 +1,7 @@
 #include "history/restore.h"
 
 #include "reader.h"
+#include "unit/splitter/collision.h"
 
 namespace varve {
 namespace {
@@ -25,7 +26,12 @@ class MemoryTarget : public RestoreTarget {
     co_return;
   }
 
-  Task<Extents> lacking(Extents /*written*/) override { co_return Extents{}; }
+  Task<std::vector<uint64_t>> checksums(Extents extents) override {
+    std::vector<uint64_t> sums;
+    for (const Extent& extent : extents)
+      sums.push_back(checksum(ByteView(image).subspan(extent.offset, extent.length)));
+    co_return sums;
+  }
 
   Task<> reached(Piece piece) override {
     done = piece;
@@ -71,6 +77,26 @@ TEST(Restore, GoesOnAfterAPowerCutWhileItsTailIsShipped) {
     EXPECT_TRUE(Bytes(target.image) == host.primary->content());
     EXPECT_LT(target.written, total);
   });
+}
+
+TEST(Restore, ThatGoesOnKeepsNoChanceMatch) {
+  const auto [right, wrong] = colliding_pages();
+  const auto body = [&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.volume().write(0, right);
+    co_await host.volume().write(kMiB, unique_bytes(estate.world, 8 * kKiB));
+    co_await estate.ship();
+    TestReader reader(estate);
+    MemoryTarget target(splitter::kSize);
+    std::ranges::copy(host.primary->content().view(), target.image.begin());
+    std::ranges::copy(wrong.view(), target.image.begin());
+    target.done = Piece{.pack = {UINT64_MAX, 0}};
+    co_await restore_in_small_steps(estate, *co_await reader.open(Latest{}), target);
+    EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+    EXPECT_EQ(target.written, right.size());
+  };
+  simulate(body, {}, 1);
 }
 
 // As when etcd stops answering in between, and the store's catalogue is behind.

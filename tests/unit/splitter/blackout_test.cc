@@ -249,6 +249,61 @@ TEST(Blackout, AComparisonOutwaitsObjectsThatAreAwayButNotThoseThatAreLost) {
   }
 }
 
+Task<bool> is_rechecked(Estate& estate, std::string_view volume = "v") {
+  const GroupState state = co_await estate.state();
+  co_return state.volumes.at(state.find_volume(volume).value()).rechecked_since.has_value();
+}
+
+TEST(Blackout, AComparisonMakesNoRoundTripForEachWriteAndEndsWhileTheHostWrites) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write({0, kSize});
+    const Timestamp moment = co_await write_after_a_lost_write(site, false);
+    const auto write_small = [&](size_t) -> Task<> {
+      co_await site.write({site.estate.world.below(kSize - 300), 300});
+    };
+    co_await parallel_for(2000, 32, write_small);
+    site.estate.store.faults().down = false;
+    site.estate.network.set_latency(10ms, 10ms);
+    site.estate.store.counters() = {};
+    for (const Instant began = now(); co_await is_rechecked(site.estate) && now() < began + 1min;)
+      co_await parallel_for(32, 8, write_small);
+    EXPECT_FALSE(co_await is_rechecked(site.estate));
+    EXPECT_LT(site.estate.store.counters().gets, 200);
+    EXPECT_EQ(find_outage((co_await site.estate.state()).unproven_stretches(), moment), nullptr);
+    EXPECT_THAT((co_await site.estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(Blackout, AComparisonThatHasFailedOnceIsSoonTriedAgain) {
+  at_site([](Site& site) -> Task<> {
+    site.estate.store.faults().patience = 100ms;
+    co_await write_after_a_lost_write(site, false);
+    co_await sleep_for(6s);
+    site.estate.store.faults().down = false;
+    co_await sleep_for(15s);
+    EXPECT_FALSE(co_await is_rechecked(site.estate));
+  });
+}
+
+TEST(Blackout, AVolumeIsComparedWhileAnotherOfItsHostIsSlow) {
+  for (const bool is_first_slow : {true, false}) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      Site site(estate);
+      site.host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kSize);
+      co_await site.begin();
+      co_await site.host.volume("g/w").write(0, estate.noise(kSize));
+      co_await site.write({0, kSize});
+      co_await write_after_a_lost_write(site, false);
+      co_await site.host.volume("g/w").wait_until_started();
+      (is_first_slow ? site.host.primary : site.host.second_primary)->slowest = 10h;
+      estate.store.faults().down = false;
+      co_await sleep_for(2min);
+      EXPECT_FALSE(co_await is_rechecked(estate, is_first_slow ? "w" : "v"));
+    };
+    simulate(body, {}, 1);
+  }
+}
+
 enum class Sequel : uint8_t { kNone, kOverwritten, kOverwrittenUnnoted, kCopied, kHostLost, kStateLost };
 
 Task<> erase_the_trace(Site& site, Sequel sequel) {

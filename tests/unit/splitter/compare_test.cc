@@ -1,11 +1,11 @@
 // The comparison of a primary with the checksums of its history.
 #include <random>
-#include <unordered_map>
 
+#include "collision.h"
 #include "estate.h"
 #include "host/splitter/recheck.h"
+#include "protocol/digest_messages.h"
 #include "stored/pack/pack_file.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -56,16 +56,6 @@ Task<> compare(Estate& estate, TestHost& host) {
   while ((co_await volume_state(estate)).compared_at < asked) co_await sleep_for(1s);
 }
 
-// Two pages that have the same piece_checksum().
-std::pair<Bytes, Bytes> colliding_pages() {
-  const auto page = [](uint32_t number) { return fmt::format("{:<4096}", number); };
-  std::unordered_map<uint32_t, uint32_t> seen;
-  for (uint32_t number = 0;; ++number) {
-    const auto [other, is_new] = seen.emplace(piece_checksum(as_view(page(number))), number);
-    if (!is_new) return {Bytes(page(other->second)), Bytes(page(number))};
-  }
-}
-
 // A page of the primary silently becomes one with the same 32 bits.
 void with_a_collision(const std::function<Task<>(Estate&, TestHost&)>& story) {
   static const auto kPages = colliding_pages();
@@ -82,18 +72,73 @@ void with_a_collision(const std::function<Task<>(Estate&, TestHost&)>& story) {
   simulate(body, {}, 1);
 }
 
-void compare_a_collision(bool is_alone) {
-  with_a_collision([&](Estate& estate, TestHost& host) -> Task<> {
-    if (!is_alone)
-      host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(4)), sim::SimPrimary::Trace::kNone);
+TEST(Comparison, FindsAChanceMatchAloneOrAmongOtherDifferences) {
+  for (const bool is_alone : {true, false}) {
+    with_a_collision([&](Estate& estate, TestHost& host) -> Task<> {
+      if (!is_alone)
+        host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(4)), sim::SimPrimary::Trace::kNone);
+      co_await compare(estate, host);
+      co_await host.expect_mirrored();
+    });
+  }
+}
+
+TEST(Comparison, TakesNoChanceMatchForEqualWhereThePackIsAway) {
+  with_a_collision([](Estate& estate, TestHost& host) -> Task<> {
+    const std::map<std::string, Bytes> all = estate.store.objects();
+    std::erase_if(estate.store.objects(),
+                  [](const auto& object) { return object.first.starts_with(kPackPrefix); });
+    for (auto& [name, machine] : estate.machines) machine.index.fail_reads(true);
     co_await compare(estate, host);
-    co_await host.expect_mirrored();
+    estate.store.objects().insert(all.begin(), all.end());
+    EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == host.primary->content());
   });
 }
 
-TEST(Comparison, FindsAChanceMatchAmongOtherDifferences) { compare_a_collision(false); }
+// Each write takes one more byte of what is left of a block, so no checksum of that stays untouched for long.
+TEST(Comparison, EndsAndFindsADifferenceBesideWritesThatNeverCease) {
+  const auto body = [](Estate& estate) -> Task<> {
+    constexpr uint64_t kBlock = kQuiet + kMiB;
+    TestHost host(estate, kAgedSize);
+    co_await age(estate, host);
+    host.primary->tamper(make_write(kBlock + 100, estate.noise(4)), sim::SimPrimary::Trace::kNone);
+    estate.network.set_latency(5ms, 5ms);
+    const Timestamp asked = co_await Estate::moment();
+    co_await restart_and_ask(host);
+    uint64_t left = 4 * kKiB;
+    while (left > kKiB && (co_await volume_state(estate)).compared_at < asked) {
+      for (int i = 0; i < 20; ++i) co_await host.volume().write(kBlock + --left, estate.noise(1));
+    }
+    EXPECT_GT(left, kKiB);
+    co_await host.expect_mirrored();
+    EXPECT_THAT((co_await estate.state()).suspect, SizeIs(1));
+  };
+  simulate(body, {}, 2);
+}
 
-TEST(KnownIssue, ComparisonsRestOn32Bits) { expect_known_issue("history differs", compare_a_collision); }
+// Or else each of them would wait for a place that another holds.
+TEST(Comparison, GetsItsSecondPassFromANodeThatIsFullOfFirstOnes) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kSize);
+    co_await host.protect();
+    const GroupState state = co_await estate.state();
+    const auto network = estate.network.attach({Role::kHost, "host"});
+    RpcClient rpc(*network);
+    const auto begins = [&](std::string_view volume) -> Task<bool> {
+      const DigestVolumeRequest request{.group = "g",
+                                        .volume = state.find_volume(volume).value(),
+                                        .pass = estate.world.random(),
+                                        .at = state.position,
+                                        .ranges = {{0, kSize}}};
+      co_return (co_await rpc.call(Estate::seeds().front(), request, 30s)).state == Digests::State::kMore;
+    };
+    for (int count = 0; count < 32; ++count) EXPECT_TRUE(co_await begins("v"));
+    EXPECT_FALSE(co_await begins("w"));
+    EXPECT_TRUE(co_await begins("v"));
+  };
+  simulate(body, {}, 1);
+}
 
 TEST(Comparison, OfAnotherDiskFindsAChanceMatch) {
   for (const uint64_t checked_first : {kAgedSize, 4 * kKiB}) {
