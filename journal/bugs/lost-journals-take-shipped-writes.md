@@ -16,14 +16,15 @@ By reading there was a second route. A reader can meet a hole while the shipper 
 ## Fix
 
 An epoch that comes from disks, or follows a loss, first reads the committed catalogue (`node/log/last_commit.h`). If that has more than the log would keep, it is released, and the change of epoch begins again from there.
-The swap then expects that catalogue's revision, and raises its term. So no commit of the old leader lands in between, or afterwards.
+The swap then expects that catalogue's revision, so no commit lands in between. A leader that has found the loss itself also raises the catalogue's term, since its shipper may have the lost records in memory.
 
 | Option | Verdict |
 | --- | --- |
 | Replay from the catalogue, and leave the release to the shipper | The spans would lack records after the released one. A second recovery takes that hole for a jump, and with the spans kept, each read of them notes the loss again |
 | Publish the catalogue before releasing it | A failover would wait for the store |
 | Only expect the revision | A leader that still runs fences again with its old term, and commits what the gap has taken |
-| **Release it, and fence in the swap** | Built |
+| Raise the term in every such swap | Built first, and wrong. Readers take a write of that record to show that a leader has compared it with the bucket, so a site that had been put back served its old history. `Ownership.AClusterThatTheBucketHasOutrunGivesReadersNothingFromItsFirstMoment` caught it |
+| **Release it, and fence only a leader that still runs** | Built. A dead leader's commit that etcd applies only after the swap is still taken by the gap. Nobody has been told of that one |
 
 ## Cost
 

@@ -391,7 +391,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
         .changes = {{placement_key(group.id), encode(next.placement)}}};
     if (end.rests_on) swap.expect.emplace_back(notes_key(old.value.leader()), end.rests_on->revision);
-    if (last_commit) last_commit->fence(swap, open.epoch);
+    if (last_commit) last_commit->fence(swap, change.term, open.epoch);
     if (co_await swap_placement(context.kv, group.id, swap, open.epoch)) break;
     const std::pair before(old.revision, released.revision);
     log = co_await load_log(context.kv, group, change.from);

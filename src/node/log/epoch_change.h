@@ -30,6 +30,7 @@ struct EpochChange {
 
   // Set by a node that leads `from`: it stops committing.
   std::function<LogTail()> stop_leading;
+  Epoch term;
 };
 
 struct NewEpoch {

@@ -16,11 +16,12 @@ Task<> LastCommit::require_no_later_than(Position end, Kv& kv, const Versioned<G
   throw Error(ErrorCode::kUnavailable, "the journals of {} have lost records that were shipped", group_.name);
 }
 
-void LastCommit::fence(KvTransaction& swap, Epoch term) const {
+// Readers take a write of the record to show that it was compared with the bucket, as this node's shipper has.
+void LastCommit::fence(KvTransaction& swap, Epoch own_term, Epoch next) const {
   swap.expect.emplace_back(catalogue_key(group_.name), record_.revision);
-  if (!is_of_group()) return;
+  if (!is_of_group() || own_term == Epoch{} || record_.value.term != own_term) return;
   CatalogueRecord fenced = record_.value;
-  fenced.term = term;
+  fenced.term = next;
   swap.changes.push_back({catalogue_key(group_.name), encode(fenced)});
 }
 

@@ -14,8 +14,9 @@ class LastCommit {
   // kUnavailable: the next try begins from there.
   Task<> require_no_later_than(Position end, Kv& kv, const Versioned<GroupState>& released) const;
 
-  // `swap` then fails if there has been another commit, and no leader from before `term` makes one after it.
-  void fence(KvTransaction& swap, Epoch term) const;
+  // `swap` then fails if there has been another commit. If this node has been shipping, in `own_term`, it
+  // commits nothing after that swap either.
+  void fence(KvTransaction& swap, Epoch own_term, Epoch next) const;
 
  private:
   LastCommit(GroupInfo group, Versioned<CatalogueRecord> record)

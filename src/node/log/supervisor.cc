@@ -469,6 +469,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   const std::shared_ptr<Leader> incumbent = group.led.leader;
   const bool leads = incumbent && incumbent->placement().open.epoch == change.from;
   if (leads) change.stop_leading = [&] { return incumbent->stop(); };
+  if (leads) change.term = incumbent->term();
   change.testimonies = group.testimonies;
   std::optional<NewEpoch> next;
   try {
