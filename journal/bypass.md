@@ -65,7 +65,7 @@ The kernel's keyring would do as well, but container runtimes commonly forbid it
 `Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash` used to cut the power, and now kills the process. `Bypass.IsRefusedOnceAStateDirectoryIsBackBeforeANewcomer` has both kinds of crash and of snapshot.
 
 A mark belongs to one kernel and one user. If the right is given up by a splitter on another machine or under another user, with the same state directory, only the note says so. A bypass then passes if that directory goes back too, and
-is used again by the first, whose splitter had crashed and whose kernel has run all the while: `KnownIssue.AMachineThatHasFailedOverIsBypassedBesideANewcomer`. The first option would close that, so it is no limit.
+is used again by the first, whose splitter had crashed and whose kernel has run all the while. That has since [ended the bypass at a start](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md#the-second-fix). The first option would close that, so it is no limit.
 
 ## A warning on a silent host's moments
 

@@ -654,3 +654,15 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | Not yet checked |
 | The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | Not yet checked |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Not yet checked |
+
+## Not yet checked: bypasses at a start, clones, bookmarks and `--from`
+
+| Test | Change |
+| --- | --- |
+| `Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash`, `AtAStartIsAGapThough...`, `WrongDisk.AConsentFreesAReadInABypass...`, `test_it_starts_a_host_that_crashed_with_the_cluster`, `test_a_bypass_of_full_journals_outlasts_a_restart` | [That use is gone](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md#the-second-fix). Their successors ask for the refusal, the wait, and the gap |
+| `Bypass.TakesNoEarlierUnprovenMomentBack`, `IsAGapThoughItsHostWasGivenUp`, `IsAGapThoughThePowerFails...` | The splitter restarts after the bypass, and not before. The assertions are the same |
+| `KnownIssue.ARecentCloneBecomesLatest`, and its case | They asked for a refusal or a gap. They now ask for [a pinned moment](bugs/recent-clone-becomes-latest.md#fix) with the write |
+| `Doubt.ASplitterThatCannotKnowItsLastWrite...` | It asked that a sound moment be refused. It now asks that this restores, and that one after the host's last promise is refused |
+| `OriginChange.OneVolumeGoesBackAlone...` | Beside a running splitter it names the volume alone. Naming the group there was the bug |
+| `test_a_cluster_that_is_cut_off...` | It asked that a bookmark in a bypass warns. It now asks that this is refused, and judges that time instead |
+| The simulator's `check_doubts` | It no longer excuses a stretch for holding no write, for a `gap` group or for a stopped node. One host's absence excuses only its own volumes. An absence now also counts if the splitter had not yet served, which the stopped node had covered in seed 290 |

@@ -125,7 +125,7 @@ Three more were weighed for costing no write anything. None closes it.
 | Each write says how far the [intents](write-intents.md) are synced | No power cut leaves a state directory behind that, so only a clone that lacks just the last batch would pass. It changes the stored record, and is the next step |
 | Sync the intent, then the primary, then the log | Whatever the log has is then on the primary, so any clone shows. But it is three waits in a row where there are two, except in a sequential run |
 
-So it is no limit, and stays an open row, with `KnownIssue.ARecentCloneBecomesLatest`. A clone of a host whose state directory had failed is also served, but inside a gap, as a disk that lied is.
+So it is no limit. We [later took the first of those three](bugs/recent-clone-becomes-latest.md#fix). A clone of a host whose state directory had failed is also served, but inside a gap, as a disk that lied is.
 
 The price is on the other side: a state directory that loses what it had synced looks like one that went back to a snapshot. Its disk must then equal `latest`, or have `--supersede`.
 

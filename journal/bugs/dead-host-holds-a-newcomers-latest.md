@@ -34,3 +34,23 @@ So the wait ends by an operator's word, when the dead host's volume is moved or 
 Refusing the newcomer's start until the first host is given up needs the same word of an operator, and stops an application meanwhile.
 
 It does not cover a splitter that returns without one of its volumes, as the case does with `MISSING=1`. That host is not silent, and its state directory says whether it was bypassed. By reading, it could give up the right for the missing volume too. That part stays a bug.
+
+## A splitter that returns without a volume
+
+To the log a restarted splitter is another one, so its first volume held those that it had yet to attach. Their moments stayed unproven if they came later, and held `latest` back if they never came. Seed 8205065 showed the first.
+
+The right to bypass now ends with its process. A start that finds the kernel's mark, and no bypass in its state directory, says that its predecessor had no order (`was_not_bypassed`). The log then takes the right from all of that one's volumes, and holds none.
+Skipping the hold wherever no other host has a volume was simpler, but it tears the group if the state directory has forgotten a bypass: `Bypass.ThatAStateDirectoryHasForgottenStillHoldsAMissingVolume`.
+
+The tests are `Bypass.ASplitterThatOnlyCrashedHoldsNothingBackForAVolumeThatIsLateOrMissing`, and the case `crashed-splitter-holds-a-missing-volume`.
+
+## Why no design could mend the rest
+
+What is left is a host that *reboots* after a crash, and returns without a volume. Its state directory and the volume `a` share a disk, and `b` has its own.
+
+| | The history | What is promised |
+| --- | --- | --- |
+| 1 | The host loses power, and boots without `b` | `latest` has the later writes to `a` |
+| 2 | It is cut off and bypassed, and acknowledges a write to `b` alone. Its first disk goes back to a snapshot from before the bypass, and it boots without `b` | No point has a later write to `a` without that one |
+
+Only the disk of `b` differs, and nobody can read it. So the group's moments wait until it is back or given up, and `--volume` gives `a` meanwhile.

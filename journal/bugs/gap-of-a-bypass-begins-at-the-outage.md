@@ -1,6 +1,6 @@
 # A bypass's gap begins when the nodes died
 
-**Found by** a model tester, with [the second checker](../second-checker.md). **State:** open.
+**Found by** a model tester, with [the second checker](../second-checker.md). **State:** fixed.
 
 ## How it showed
 
@@ -11,6 +11,13 @@ With paused nodes the gap is right. This is the early gap of [`unexplained-gaps`
 
 By reading: the restart puts the volume in doubt from the log's end, and the report of the bypass arrives before any vouch. `lapse()` opens the gap at `settled_until()`, which that doubt holds back.
 
+## Fix
+
+A splitter that knows its last acknowledged write, and has found it in the log, says so in the lapse that reports the bypass (`has_lost_nothing`). That ends the doubt before the gap opens.
+A vouch before the lapse would have needed no new field, but the log would call the bypass's moments settled between the two records.
+
+A splitter that was killed in the bypass does not know its last write, so its gap still begins where the doubt did.
+
 ## Test
 
-[The case](../../tests/known_issues/truth/gap-of-a-bypass-begins-at-the-outage.py).
+`Bypass.BeginsItsGapThoughEveryNodeWasKilledEarlier`, and [the case](../../tests/known_issues/fixed/gap-of-a-bypass-begins-at-the-outage.py).

@@ -37,3 +37,7 @@ A group that was declared to have one host for good would escape, since it has n
 | A counter outside the snapshot, in a TPM or a hypervisor | Not every host has one, and a virtual TPM can go back with its machine |
 | Bypass, and report the gap afterwards | The torn moments have been served by then |
 | Take the operator's word that the host has not gone back | Nothing can check it, and a wrong word tears the group |
+
+## Nor after a restart
+
+The proof holds for a splitter that restarts without a reboot too. Its machine may have [failed over meanwhile](bypass-after-a-state-directory-went-back-tears-a-group.md#what-that-left), and its state directory gone back with its whole file system. That leaves the same memory, disks and messages as a crash.

@@ -39,6 +39,16 @@ void add_ranges(Table& rows, std::string title, const auto& ranges, bool is_comp
   if (!ranges.empty() && !is_complete) rows.push_back({"", "any others are unknown"});
 }
 
+std::string describe_way_back(std::string_view group, const WayBack& way) {
+  if (!way.is_of_crash) return way.divergence.describe(group, way.volume);
+  return fmt::format(
+      "after a crash, history followed the primary of {0}/{1} where it was being written. If that host was "
+      "cloned or went back, it may lack acknowledged writes. {0}@{2} has every saved one, and is pinned "
+      "until {3}",
+      group, way.volume, format_time(way.divergence.moment_before),
+      format_time(way.divergence.found + Divergence::kPinnedFor));
+}
+
 }  // namespace
 
 std::string format_attention(const std::vector<Concern>& concerns, Timestamp time) {
@@ -116,7 +126,7 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
     if (volume.unchecked_since) rows.push_back({"Checking", volume.name});
   }
   for (const WayBack& way : group.state().pinned_ways_back())
-    rows.push_back({"Way back", way.divergence.describe(group.group.name, way.volume)});
+    rows.push_back({"Way back", describe_way_back(group.group.name, way)});
   if (!is_current) rows.push_back({"Volumes", group.stored ? "as last shipped" : "unknown"});
   if (!group.spoiled().empty()) add_ranges(rows, "May be spoiled", group.spoiled());
   if (group.stored && group.stored->has_unchecked_damage)

@@ -95,6 +95,7 @@ void Application::note_wait(Instant since) {
 }
 
 void Application::after_stop() {
+  if (absences.empty()) ended_unserved = true;
   if (down_since_) {
     check_that_nothing_was_written();
     truth.allow(checksum(primary.content()), starting_since_);
@@ -108,6 +109,7 @@ void Application::before_start() {
   stopping_ = false;
   if (meddling && !meddling->next_start) meddling->next_start = starting_since_;
   primary.open();
+  if (!boot_) boot_ = primary.boot();
   edits_before_start_ = primary.edits_begun;
   // History can come to hold the primary as it is now before the splitter has finished starting.
   truth.allow(checksum(primary.content()), starting_since_);
@@ -128,7 +130,7 @@ void Application::after_start() {
   const Timestamp time = world_.true_time();
   if (may_lapse_at_start()) estate_.excuses.lapses[group.name].push_back({down_since_.value(), time});
   absences.push_back({down_since_.value_or(time), time});
-  if (boot_ && boot_ != primary.boot()) reboots.push_back(absences.back());
+  if (boot_ != primary.boot()) reboots.push_back(absences.back());
   boot_ = primary.boot();
   down_since_.reset();
   first_served_ = std::min(first_served_, time);

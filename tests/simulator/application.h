@@ -82,6 +82,7 @@ class Application {
   std::optional<Meddling> meddling;
   Windows absences;  // From each end of its splitter until it was served again. The first is from the start.
   Windows reboots;   // Those in which its host lost power.
+  bool ended_unserved = false;      // A splitter of it ended during the first absence.
   Windows absences_so_far() const;  // With one that is still going on.
 
  private:
@@ -104,7 +105,7 @@ class Application {
                            !estate_.plan.meddling && world_.chance(0.3);
   std::optional<std::tuple<VolumeId, Position, Image>> keepsake_;
   Timestamp starting_since_;
-  std::optional<std::string> boot_;  // Of its host, when it was last served.
+  std::optional<std::string> boot_;  // Of its host, when it was last served, or else first started.
   std::optional<Timestamp> down_since_ = world_.true_time();
   Timestamp last_saved_was_sent_ = Timestamp::min();
   Timestamp first_served_ = Timestamp::max();

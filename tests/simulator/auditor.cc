@@ -9,6 +9,7 @@
 #include "protocol/ship_messages.h"
 #include "stored/catalogue/layout.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/doubts.h"
 
 namespace varve::sim {
 namespace {
@@ -90,7 +91,7 @@ bool is_silence_before_a_reboot(const auto& volumes, Window doubt) {
 // was away, the moments in between would then be torn.
 bool was_away_for_a_newcomer(const auto& volumes, Window doubt, Duration latency) {
   for (const Application* away : volumes) {
-    for (const Window& absence : away->absences | std::views::drop(1)) {
+    for (const Window& absence : away->absences | std::views::drop(away->ended_unserved ? 0 : 1)) {
       const Window unheard = unheard_in(absence, latency);
       const auto joins = [&](const Application* other) {
         return other->plan.host != away->plan.host && !other->absences.empty() &&
@@ -357,7 +358,7 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
       std::holds_alternative<Timestamp>(target.point) &&
       (is_inside(unplaced_times(final_), label) || is_inside(unconfirmed_times(final_), label));
   // Of two reasons to refuse a time, either may be given. check_outages() asks for a fault behind each.
-  const bool is_also_unproven = is_mistimed && is_inside(final_.unproven, label);
+  const bool is_also_unproven = is_mistimed && is_inside(unproven_for_good(final_), label);
   const bool is_newest = std::holds_alternative<Latest>(target.point) ||
                          (label == final_.time && std::ranges::none_of(restored_, [&](const Restored& one) {
                             return one.label > label;
@@ -372,6 +373,41 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
           from_store ? " from the store" : "", error->what());
 }
 
+// Kills, pauses, cuts and power cuts leave no moment unproven for good, but for the volumes of a host that
+// could have written alone then.
+void Auditor::check_doubts() const {
+  const Excuses& excuses = estate_.excuses;
+  const Duration latency = estate_.plan.latency;
+  const bool may_be_uncompared = !excuses.stopped_nodes.empty() && !excuses.harmed_nodes.empty();
+  if (!given_up_.empty() || is_meddled_with() || excuses.lapses.contains(group_.name) ||
+      excuses.was_bypassed(group_.name) || may_be_uncompared)
+    return;
+  const auto check = [&](const std::vector<Outage>& doubts, std::string_view whose, const auto& is_excused) {
+    for (const Outage& doubt : doubts) {
+      const Window when{std::max(doubt.from, final_.first_point.value_or(doubt.from)),
+                        doubt.to.value_or(Timestamp::max())};
+      require(when.to <= when.from || is_excused(when),
+              "{} refuses the unproven moments {} for {}, which no fault accounts for", group_.name,
+              describe({when}), whose);
+    }
+  };
+  check(final_.unproven, "every volume", [](Window) { return false; });
+  for (const Application* volume : volumes_) {
+    const auto doubts = final_.unproven_volumes.find(volume->plan.name);
+    if (doubts == final_.unproven_volumes.end()) continue;
+    const auto is_away = [&](Window when) {
+      return std::ranges::any_of(volume->absences, [&](Window absence) {
+        return !intersect({unheard_in(absence, latency)}, {when}).empty();
+      });
+    };
+    check(doubts->second, volume->plan.name, [&](Window when) {
+      if (excuses.gap_groups.contains(group_.name)) return is_away(when);
+      return is_away(when) &&
+             (is_silence_before_a_reboot(volumes_, when) || was_away_for_a_newcomer(volumes_, when, latency));
+    });
+  }
+}
+
 void Auditor::check_outages() const {
   for (const Outage& times : unplaced_times(final_)) {
     const Window lost{std::max(times.from, final_.first_point.value_or(times.from)),
@@ -379,21 +415,7 @@ void Auditor::check_outages() const {
     require(lost.to <= lost.from || may_refuse(estate_, group_.name, lost),
             "{} refuses the times {}, though most clocks were right", group_.name, describe({lost}));
   }
-  // In a `slow` group, only a fault or an operator leaves a saved write in doubt for good.
-  const Excuses& excuses = estate_.excuses;
-  for (const Outage& doubt : final_.unproven) {
-    const Window when{std::max(doubt.from, final_.first_point.value_or(doubt.from)),
-                      doubt.to.value_or(Timestamp::max())};
-    if (when.to <= when.from) continue;  // It takes no point.
-    const bool holds_no_write = std::ranges::all_of(volumes_, [&](const Application* volume) {
-      return volume->truth.first_sent_well_after(when.from) >= when.to;
-    });
-    require(holds_no_write || excuses.gap_groups.contains(group_.name) || !given_up_.empty() ||
-                is_meddled_with() || !excuses.stopped_nodes.empty() || excuses.lapses.contains(group_.name) ||
-                excuses.was_bypassed(group_.name) || is_silence_before_a_reboot(volumes_, when) ||
-                was_away_for_a_newcomer(volumes_, when, estate_.plan.latency),
-            "{} refuses the unproven moments {}, which no fault accounts for", group_.name, describe({when}));
-  }
+  check_doubts();
   estate_.tally.gaps += final_.gaps.size();
   for (const Outage& gap : final_.gaps_and_withheld()) {
     const Window when{gap.from, gap.to ? *gap.to + estate_.excuses.longest_standstill : Timestamp::max()};

@@ -75,6 +75,7 @@ class Auditor {
   Task<> check_reported_lag();
   bool may_have_expired(const Target& target) const;
   void check_outages() const;
+  void check_doubts() const;
   bool may_lack_writes_of(const Application& volume) const;
   Windows prefixes_of(const Application& volume, const Restored& restored) const;
   Window allow_for_flight(Window window, Timestamp label) const;

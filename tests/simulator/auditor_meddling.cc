@@ -5,6 +5,7 @@
 
 #include "protocol/orders.h"
 #include "simulator/auditor.h"
+#include "stored/format/doubts.h"
 
 namespace varve::sim {
 namespace {
@@ -105,6 +106,7 @@ void Auditor::check_meddling_is_shown() const {
     return time < final_.first_point || find_outage(final_.gaps, time) != nullptr ||
            find_outage(final_.first_copies, time) != nullptr;
   };
+  const std::vector<Outage> unproven = unproven_for_good(final_);
   for (const Application* volume : volumes_) {
     if (!volume->meddling || volume->meddling->is_forgotten) continue;
     // In a `gap` group or after a restart of its nodes, earlier moments may have waited for this host in
@@ -112,7 +114,7 @@ void Auditor::check_meddling_is_shown() const {
     const Timestamp before = volume->meddling->safe_until;
     const Outage* early = find_outage(final_.gaps, before);
     // A silent copy leaves doubt too. The gap may then take only what was never called exact.
-    const Outage* doubt = find_outage(final_.unproven, before);
+    const Outage* doubt = find_outage(unproven, before);
     const bool takes_only_unproven =
         early != nullptr && doubt != nullptr && doubt->from <= early->from &&
         std::ranges::none_of(restored_, [&](const Restored& one) {
@@ -127,8 +129,7 @@ void Auditor::check_meddling_is_shown() const {
       const Timestamp after = volume->meddling->at + 1us;
       const auto gap = std::ranges::find_if(final_.gaps, [&](const Outage& one) { return one.to > after; });
       const Outage* suspect = find_outage(final_.suspect, after);
-      const bool is_marked =
-          volume->meddling->is_as_stopped && find_outage(final_.unproven, after) != nullptr;
+      const bool is_marked = volume->meddling->is_as_stopped && find_outage(unproven, after) != nullptr;
       require(is_refused(after) || is_marked ||
                   (gap != final_.gaps.end() && gap->from <= *due && suspect != nullptr &&
                    suspect->contains(gap->from)),

@@ -5,6 +5,7 @@ import os
 import shutil
 import sys
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -75,17 +76,18 @@ def test_with_the_cluster_down_it_frees_each_group_that_cannot_tear(lab):
     wait_until(lambda: "agreed, own" in lab.varve("audit").stdout, "the entry in the audit log")
 
 
-def test_it_starts_a_host_that_crashed_with_the_cluster(lab):
+def test_a_splitter_that_restarts_in_a_bypass_waits_for_the_cluster_and_reports_it(lab):
     lab.create_group("g")
     host = lab.protect("g/a", "g/b")
     nodes = lab.names("node")
     lab.kill(*nodes)
-    host.kill()
-    host.start(wait=False)
-    wait_until(lambda: bypass(lab, host, "--yes", expect=None).returncode == 0, "the bypass")
-    wait_until(host.accepts_connections, "the splitter")
+    assert outcomes(lab, host) == {"g": "bypassed"}
     for volume in host.volumes:
         host.client(volume).pwrite(b"alone", 0)
+    host.kill()
+    host.start(wait=False)
+    wait_until(lambda: bypass(lab, host, "--yes", expect=None).stdout, "an answer")
+    assert outcomes(lab, host, expect=1) == {"g": "refused"}
     lab.start_together(*nodes)
     wait_until(lambda: any(gap["to"] for gap in lab.group("g")["gaps"]), "the gap to close")
     lab.wait("g", "protected")
@@ -120,16 +122,17 @@ def cut_off(folder):
         host.start()
         host.client("g/a").pwrite(b"saved", 0)
         before = [lab.primary(volume).read_bytes() for volume in host.volumes]
+        lab.bookmark("g", "before")
         chain = f"type filter hook output priority 0; meta skgid {HOSTS_GID} drop;"
         run("nft", f"table ip t {{ chain c {{ {chain} }}; }}")
         write = begin_write(host.client("g/a"))
-        lab.bookmark("g", "before")
         assert not write()
         assert outcomes(lab, host) == {"g": "bypassed"}
         wait_until(write, "the write")
         host.client("g/b").pwrite(b"alone", 0)
-        assert "is silent" in lab.varve("bookmark", "create", "g", "inside").stderr
-        assert "--unproven" in lab.try_restore("g@inside", lab.fresh_path("refused"), expect=4).stderr
+        inside = f"g@{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+        assert "is silent" in lab.varve("bookmark", "create", "g", "inside", expect=4).stderr
+        assert "--unproven" in lab.try_restore(inside, lab.fresh_path("refused"), expect=4).stderr
         assert [image.read_bytes() for image in sorted(lab.restore("g@latest").glob("*.img"))] == before
         shipped = json.loads(lab.varve("wait", "g", "--shipped", "--json").stdout)["time"]
         assert (lab.restore(f"g@{shipped}", True) / "a.img").read_bytes() == before[0]
@@ -140,7 +143,7 @@ def cut_off(folder):
         lab.wait("g", "shipped")
         assert_mirrored(lab, "g", "a", "b")
         for from_store in False, True:
-            lab.try_restore("g@inside", lab.fresh_path("refused"), from_store, unproven=True, expect=4)
+            lab.try_restore(inside, lab.fresh_path("refused"), from_store, unproven=True, expect=4)
             assert (lab.restore("g@before", from_store) / "a.img").read_bytes() == before[0]
 
 
@@ -160,7 +163,7 @@ def test_latest_steps_back_over_a_newcomer_beside_a_crashed_splitter(lab):
     assert_mirrored(lab, "g", "a")
 
 
-def test_a_bypass_of_full_journals_outlasts_a_restart(make_lab):
+def test_a_bypass_of_full_journals_ends_with_its_splitter_and_can_be_ordered_again(make_lab):
     lab = make_lab(journal_size="64MiB")
     lab.create_group("g", copies=3)
     host = lab.protect("g/a")
@@ -180,8 +183,11 @@ def test_a_bypass_of_full_journals_outlasts_a_restart(make_lab):
     assert not takes_more_than_a_journal(lambda: lab.group("g")["write_limit"] is not None)
     assert outcomes(lab, host) == {"g": "bypassed"}
     assert takes_more_than_a_journal()
+    assert "in a bypass" in run(*host.command, "--replace", expect=1, **host.options).stderr
     host.kill()
     host.start()
+    assert not takes_more_than_a_journal(lambda: lab.group("g")["write_limit"] is not None)
+    assert outcomes(lab, host) == {"g": "bypassed"}
     assert takes_more_than_a_journal()
     lab.set_store(errors=0)
     lab.wait("g", "protected")

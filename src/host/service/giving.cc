@@ -126,6 +126,7 @@ class Handover {
   Task<> fall_quiet() {
     while (true) {
       require_no_dropped_clients();
+      require_no_bypass();
       awaited_ = "one of its volumes is frozen, or is being resized or rolled back";
       while (station_.volumes->is_busy()) {
         while (station_.volumes->is_busy()) co_await sleep_for(50ms);
@@ -154,9 +155,15 @@ class Handover {
     }
   }
 
+  void require_no_bypass() const {
+    if (station_.volumes->is_bypassed())
+      throw Error(ErrorCode::kFailed, "it is in a bypass, which a successor could not go on with");
+  }
+
   void require_no_objection() const {
     if (link_.has_peer_gone()) throw Error(ErrorCode::kFailed, "the successor has gone");
     require_no_dropped_clients();
+    require_no_bypass();
     if (station_.volumes->is_busy()) throw Error(ErrorCode::kFailed, "it has just been given an order");
   }
 

@@ -12,7 +12,6 @@
 #include <tuple>
 #include <utility>
 
-#include "base/util/error.h"
 #include "host/splitter/tracer.h"
 
 namespace varve::splitter {
@@ -55,12 +54,12 @@ class KernelMarks : public BootMarks {
       }
     }
     if (!has(mark) && !std::exchange(has_warned_, true))
-      spdlog::warn("{} is no tmpfs that takes files, so a bypass will not outlast this process", kFolder);
+      spdlog::warn("{} is no tmpfs that takes files, so the downtime of a crash will be unproven", kFolder);
   }
 
   void erase(uint64_t mark) override {
     if (unlink(path_of(mark).c_str()) != 0 && is_ours(mark))
-      throw Error(ErrorCode::kFailed, "cannot remove {}", path_of(mark));
+      spdlog::error("cannot remove {}: remove it before this splitter starts again", path_of(mark));
   }
 
  private:

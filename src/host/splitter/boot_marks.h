@@ -12,8 +12,8 @@ class BootMarks {
   virtual ~BootMarks() = default;
 
   virtual bool has(uint64_t mark) const = 0;
-  virtual void put(uint64_t mark) = 0;    // It may be lost at any time.
-  virtual void erase(uint64_t mark) = 0;  // Throws if it stays.
+  virtual void put(uint64_t mark) = 0;  // It may be lost at any time.
+  virtual void erase(uint64_t mark) = 0;
 };
 
 // Files in /dev/shm. They count only for the user who made them, and only until the directory `state` is used

@@ -41,10 +41,9 @@ BypassOutcome judge(const Group& group) {
   }
   if (std::ranges::none_of(group, &Protection::may_bypass)) {
     return {Kind::kRefused,
-            "its volumes cannot start without the cluster: they are new here, have another disk, share the "
-            "group with another splitter, told the cluster that they had stopped, or have not reached it "
-            "since this host booted. To go on anyway, stop the splitter and use the primaries directly. They "
-            "are then copied in full. A group with `--on-overload gap --max-stall 24h` starts alone"};
+            "its volumes have not reached the cluster since this splitter started, and it may be an old "
+            "snapshot's. To go on anyway, stop the splitter and use the primaries directly. They are then "
+            "copied in full. A group with `--on-overload gap --max-stall 24h` starts alone"};
   }
   return {Kind::kBypassed};
 }
@@ -89,7 +88,9 @@ Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::s
     outcomes[name] = judge(groups[name]);  // The log may have spoken during the save.
     if (outcomes[name].kind != Kind::kBypassed) return false;
     spdlog::warn("{}: {:?} has ordered a bypass: going on alone, inside a gap", name, act.user);
-    for (Protection* volume : groups[name]) volume->go_alone();
+    for (Volume& volume : volumes) {
+      if (volume.name().group == name) volume.protection().go_alone();
+    }
     return true;
   });
   co_return outcomes;

@@ -39,7 +39,7 @@ class BypassFile {
   Task<> record(BypassAct act, std::map<std::string, Timestamp> log_times,
                 std::function<bool(const std::string&)> begin);
 
-  std::shared_ptr<BootMarks> rights;   // One for each volume that may bypass.
+  std::shared_ptr<BootMarks> marks;    // See bypass_marks.h.
   std::multiset<std::string> ordered;  // Groups that an order may yet bypass. Their checks promise nothing.
 
  private:

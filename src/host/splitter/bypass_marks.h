@@ -1,24 +1,26 @@
-// What a volume keeps in the kernel's memory about bypasses, since its state directory may go back.
+// A state directory may go back to before a bypass, and forget it. The kernel's memory does not.
 #pragma once
 
 #include "host/splitter/replica.h"
 
 namespace varve::splitter {
 
-// It may bypass.
-inline uint64_t right_mark(const Replica& replica) {
-  return checksum(as_view(
-      fmt::format("{} {} {}", replica.primary.boot(), replica.ledger.note().group, replica.name.volume)));
+// A vouch puts it, and an order to bypass erases it.
+inline uint64_t no_bypass_mark(const Replica& replica) {
+  return checksum(as_view(fmt::format("no bypass {} {} {}", replica.primary.boot(),
+                                      replica.ledger.note().group, replica.name.volume)));
 }
 
-// It has had an order to bypass, or cannot know that it has had none, since it last vouched.
-inline uint64_t doubt_mark(const Replica& replica) { return ~right_mark(replica); }
+// What a start knows of its last splitter's time since the log last heard that.
+enum class LastSplitter : uint8_t { kNotBypassed, kMayHaveBeenBypassed, kAsNoted };
 
-// So the log must not take its silence for a crash.
-inline bool may_have_forgotten_bypass(const Replica& replica) {
+inline LastSplitter recall_last_splitter(const Replica& replica) {
   const BypassFile& bypasses = replica.host.bypasses;
-  return bypasses.rights->has(doubt_mark(replica)) && !bypasses.unreported(replica.name.group) &&
-         !replica.ledger.note().went_alone;
+  const Note& note = replica.ledger.note();
+  if (bypasses.unreported(replica.name.group) || note.went_alone) return LastSplitter::kAsNoted;
+  if (bypasses.marks->has(no_bypass_mark(replica))) return LastSplitter::kNotBypassed;
+  return note.stopped || !note.is_written_through ? LastSplitter::kAsNoted
+                                                  : LastSplitter::kMayHaveBeenBypassed;
 }
 
 }  // namespace varve::splitter

@@ -15,6 +15,10 @@ bool has_points(const VolumeView& view) {
   return view.id != VolumeId{} && view.state.phase != VolumePhase::kFirstCopy;
 }
 
+bool must_follow_others(const VolumeView& view) {
+  return view.awaited && view.awaited->must_follow && view.awaited->named_with != view.state.name;
+}
+
 // The volume has gone on without this copy of its note. A log that has lost its session still shows that.
 bool is_behind(const Note& note, const VolumeView& view) {
   const std::optional<Objection> objection = object_to_log(note, view, true);
@@ -118,7 +122,10 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   }
   const bool was_left_behind = (note_.lineage != 0 || is_emptied_) && view.id != VolumeId{};
   const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
-  if (!is_claimed && !has_consent && !is_vetted_) refuse_awaited_volume(view);
+  if (!is_claimed && !has_consent && !is_vetted_) refuse_awaited_volume(view, has_claim);
+  // It goes on from the present, by the operator's choice or since the point has no such volume.
+  if (!is_claimed && (has_consent || has_claim) && !is_served && must_follow_others(view))
+    replica_.origin_change = OriginChange{"", view.position, view.time, {replica_.name.volume}};
   const bool must_hold_latest =
       !is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind);
   if (must_hold_latest) co_await require_latest(view, is_served, patience);
@@ -134,10 +141,19 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
     note_.use_claim({claim_->sum, is_claimed ? note_.origin.point.position : Position{}});
 }
 
-// It has no point yet that its disk could be compared with.
-void Lineage::refuse_awaited_volume(const VolumeView& view) const {
-  if (!view.awaited || view.awaited->named_with.empty() || has_points(view)) return;
+void Lineage::refuse_awaited_volume(const VolumeView& view, bool has_claim) const {
+  if (!view.awaited) return;
   const std::string& from = view.awaited->from;
+  if (must_follow_others(view) && !has_claim) {
+    throw Error(
+        ErrorCode::kUsage,
+        "other volumes of its group have gone back to {0}, and this one was written since\nNothing was "
+        "changed. To follow them, give `--from {1}@position:{2}`, with `--fill` for an empty disk. To "
+        "go on from this disk as it is, give `--supersede {3}`",
+        from, from.substr(0, from.find('@')), view.awaited->position.value, format_time(view.time));
+  }
+  // Otherwise it has no point yet that its disk could be compared with.
+  if (view.awaited->named_with.empty() || has_points(view)) return;
   throw Error(
       ErrorCode::kUsage,
       "it was to be filled from {}, with the other volumes of its group\nNothing was changed. Fill an "

@@ -34,7 +34,7 @@ class Lineage {
  private:
   bool has_unused_claim() const { return claim_ && !note_.find_claim(claim_->sum); }
   Task<> review_unserved_origin(const VolumeView& view);
-  void refuse_awaited_volume(const VolumeView& view) const;
+  void refuse_awaited_volume(const VolumeView& view, bool has_claim) const;
   bool may_be_a_twin() const;
   Task<> see_if_emptied(bool may_be_unseen = false);
   bool is_known(const VolumeView& view) const;

@@ -43,7 +43,7 @@ Task<> Protection::start() {
   if (note_.stopped) stage_ = Stage::kStarting;
   // The last process may have read unchecked bytes while it was alone.
   has_used_unchecked_ = note_.ahead && !note_.origin.is_new && replica_.origin.checks_reads();
-  recall_right_to_bypass();
+  note_.may_bypass = false;  // A state directory may have gone back, so no right outlasts its process.
   if (opener_.lineage().is_in_question()) note_.forbid_going_alone();
   begin_looking();
   life_.spawn(live());
@@ -65,12 +65,11 @@ Task<Error> Protection::wait_for_failure() {
 
 // An older splitter's crash outside a gap may have left the primary short of saved writes.
 bool Protection::may_start_alone() const {
-  return starts_in_bypass() ||
-         (!is_serving() && note_.max_stall && (note_.is_written_through || note_.ahead));
+  return !is_serving() && note_.max_stall && (note_.is_written_through || note_.ahead);
 }
 
 Duration Protection::patience() const {
-  if (note_.has_ended || starts_in_bypass()) return kShortestPatience;
+  if (note_.has_ended) return kShortestPatience;
   return may_start_alone() ? std::clamp(note_.max_stall.value_or(kPatience), kShortestPatience, kPatience)
                            : kPatience;
 }
@@ -81,7 +80,7 @@ Task<> Protection::live() {
     std::optional<Error> error;
     try {
       if (may_start_alone() && !complaint.empty() && now() - began >= patience()) co_await start_alone();
-      co_await race(join(), interrupt_start_for_bypass(began));
+      co_await join();
       complaint.clear();
       if (replica_.path.logging_period())
         co_await race(race(stay(), until_allowed_to_go_alone()), keep_copying());
@@ -208,7 +207,7 @@ Task<> Protection::join() {
   bool lapsed = admit_differences(view);
   co_await vouch();
   if (path.is_alone() && !lapsed) lapsed = admit_differences(view);
-  if ((path.is_alone() || starts_in_bypass()) && log_->progress().journal_pressure > kTooFullToReturn) {
+  if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
     while (log_->progress().journal_pressure > kCrowded) {
       co_await sleep_for(kVouchEvery);
       co_await vouch();
@@ -304,10 +303,7 @@ Task<> Protection::stop() {
   note_acknowledged();
   const bool is_whole = path.is_idle() && replica_.is_reconciled() && knows_last_write();
   log_answers = log_answers && is_whole && path.logging_period();
-  if (log_answers) {  // So its group can gain another host, and wait for nobody.
-    note_.may_bypass = false;
-    replica_.host.bypasses.rights->erase(mark_of_right());
-  }
+  if (log_answers) note_.may_bypass = false;  // So its group can gain another host, and wait for nobody.
   co_await replica_.take_stock();
   note_.stopped = is_whole;
   co_await replica_.ledger.save();

@@ -131,15 +131,9 @@ class Protection {
   bool has_stood_still() const;
   Duration patience() const;
   std::optional<UnreportedBypass> unreported_bypass() const;
-  bool starts_in_bypass() const;
-  Task<> interrupt_start_for_bypass(Instant began);
   bool can_ask_to_bypass(const WriteReply& progress) const;
   Timestamp no_bypass_until() const;
   void promise_on_demand();
-  uint64_t mark_of_right() const;
-  void recall_right_to_bypass();
-  void allow_bypass();
-  Task<> forbid_bypass();
 
   Replica& replica_;
   Note& note_;
@@ -159,11 +153,10 @@ class Protection {
   Instant stays_until_;
   Instant withdrawn_at_;  // No vouch that takes going alone back can be saved after this.
   bool is_replaced_ = false;
-  bool has_changed_disks_ = false;      // The log last heard of another primary, when this one attached.
-  bool has_used_unchecked_ = false;     // See `used_only_checked` in Vouch.
-  bool may_have_noted_bypass_ = false;  // A note that a crash could leave allows one.
-  bool has_found_difference_ = false;   // As `differs` in Lapse, until the way back has been named.
-  bool awaits_word_ = false;            // It passes through, and has not yet heard whether its group is back.
+  bool has_changed_disks_ = false;     // The log last heard of another primary, when this one attached.
+  bool has_used_unchecked_ = false;    // See `used_only_checked` in Vouch.
+  bool has_found_difference_ = false;  // As `differs` in Lapse, until the way back has been named.
+  bool awaits_word_ = false;           // It passes through, and has not yet heard whether its group is back.
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;

@@ -11,11 +11,12 @@ bool Protection::takes_writes() const {
 }
 
 bool Protection::may_bypass() const {
+  if (!takes_writes() && !note_.max_stall) return false;
   return note_.may_bypass || note_.max_stall || replica_.path.is_alone();
 }
 
 std::optional<Timestamp> Protection::log_time() const {
-  if (stage_ != Stage::kServing || session() == Session{}) return std::nullopt;
+  if (!knows_last_write() || session() == Session{}) return std::nullopt;
   return std::max(replica_.clean_now().in_log, log_ ? log_->progress().time : Timestamp{});
 }
 
@@ -32,7 +33,7 @@ Task<> Protection::until_log_answers() {
 }
 
 void Protection::go_alone() {
-  replica_.host.bypasses.rights->put(doubt_mark(replica_));
+  replica_.host.bypasses.marks->erase(no_bypass_mark(replica_));
   if (!takes_writes()) return;
   if (!note_.went_alone) note_.went_alone = replica_.clean_now();
   replica_.ledger.begin_save();  // The first write waits for it.
@@ -44,20 +45,8 @@ std::optional<UnreportedBypass> Protection::unreported_bypass() const {
   return replica_.host.bypasses.unreported(replica_.name.group);
 }
 
-bool Protection::starts_in_bypass() const { return !is_serving() && note_.may_bypass && unreported_bypass(); }
-
-// A bypass outlasts a restart of the splitter, but the cluster gets its chance first.
-Task<> Protection::interrupt_start_for_bypass(Instant began) {
-  while (!is_serving()) {
-    co_await sleep_for(kGlance);
-    if (starts_in_bypass() && now() - began >= kLeastWaitToStartAlone)
-      throw Error(ErrorCode::kUnavailable, "the cluster is bypassed");
-  }
-  co_await Promise<>().get();
-}
-
 bool Protection::can_ask_to_bypass(const WriteReply& progress) const {
-  if (note_.may_bypass && unreported_bypass()) return true;  // Its siblings may not have attached yet.
+  if (note_.may_bypass && unreported_bypass()) return true;  // The journals may still be full.
   return progress.on_overload == OverloadPolicy::kSlow && now() >= stays_until_ &&
          progress.bypass_needs > 0 && progress.bypass_needs <= replica_.host.volumes_in[replica_.name.group];
 }
@@ -80,33 +69,6 @@ void Protection::promise_on_demand() {
                           .used_only_checked = !has_used_unchecked_};
     log_->append(make_record(RecordKind::kChecked, encode(checked)));
   });
-}
-
-uint64_t Protection::mark_of_right() const { return right_mark(replica_); }
-
-// A state directory may have gone back to before the right was given up, or was used. The marks cannot have.
-void Protection::recall_right_to_bypass() {
-  BootMarks& marks = *replica_.host.bypasses.rights;
-  may_have_noted_bypass_ = note_.may_bypass;
-  if (marks.has(mark_of_right())) return;
-  if (note_.may_bypass || (note_.is_written_through && !note_.stopped)) marks.put(doubt_mark(replica_));
-  note_.may_bypass = false;
-}
-
-void Protection::allow_bypass() {
-  BootMarks& marks = *replica_.host.bypasses.rights;
-  note_.may_bypass = may_have_noted_bypass_ = true;
-  marks.put(mark_of_right());
-  // An order may have come since that vouch was sent.
-  if (history_ == History::kAwaitsCopy || !unreported_bypass()) marks.erase(doubt_mark(replica_));
-}
-
-Task<> Protection::forbid_bypass() {
-  note_.may_bypass = false;
-  replica_.host.bypasses.rights->erase(mark_of_right());
-  replica_.host.bypasses.rights->erase(doubt_mark(replica_));
-  if (may_have_noted_bypass_) co_await replica_.ledger.save();
-  may_have_noted_bypass_ = false;
 }
 
 }  // namespace varve::splitter

@@ -78,21 +78,14 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
     details.bypassed_at =
         note_.went_alone->in_log == Timestamp{} ? *heard_before_bypass : note_.went_alone->in_log;
   if (const auto bypass = unreported_bypass()) details.bypassed_at = bypass->at;
+  details.has_lost_nothing = details.bypassed_at && knows_last_write() && !details.found_loss &&
+                             !details.found_by_recheck && !details.outside_change && !note_.started_alone;
   if (note_.started_alone) {
-    // If an earlier process started alone, only the host's wall clock tells when. In a bypass the moments
-    // before that have been served, so they stay, and are suspect.
-    const bool goes_by_note = !alone_since_ && heard_before_bypass;
-    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_)
-                            : goes_by_note
-                                ? replica_.log_time_at({now(), note_.went_alone->on_host, *note_.went_alone})
-                                : Timestamp{};
+    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
     details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
     details.outside_change->after = std::min(details.outside_change->after, since);
-    // The log would go by the dead splitter's last record, which may have arrived only now.
-    if (details.bypassed_at && since != Timestamp{})
-      details.bypassed_at = std::min(*details.bypassed_at, since);
-    if (goes_by_note && !details.outside_change->unseen_since)
-      details.outside_change->unseen_since = heard_before_bypass;
+    // If the log still takes it for a bypass, that began no later than the last promise ended.
+    if (details.bypassed_at) details.bypassed_at = Timestamp{};
   }
   Record record = make_record(RecordKind::kLapse, encode(details));
   record.offset = opener_.lost_by().time_since_epoch().count();

@@ -2,6 +2,7 @@
 // program.
 #include <spdlog/spdlog.h>
 
+#include "host/splitter/bypass_marks.h"
 #include "host/splitter/protection.h"
 
 namespace varve::splitter {
@@ -103,7 +104,8 @@ Task<> Protection::vouch() {
   if (!may_go_alone) note_.max_stall.reset();
   if (!may_go_alone) withdrawn_at_ = Instant::max();
   const bool asks_to_bypass = can_ask_to_bypass(progress);
-  if (!asks_to_bypass) co_await forbid_bypass();
+  if (!asks_to_bypass) note_.may_bypass = false;
+  const uint64_t reported = unreported_bypass().value_or(UnreportedBypass{}).id;
   if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
   co_await log_->keep_epoch();
   const Instant sent = now();
@@ -119,7 +121,12 @@ Task<> Protection::vouch() {
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
   promised_ = promise;
   withdrawn_at_ = std::min(withdrawn_at_, now());
-  if (asks_to_bypass) allow_bypass();
+  if (asks_to_bypass) {
+    note_.may_bypass = true;
+    // An order may have come since the vouch was made.
+    if (const auto bypass = unreported_bypass(); !bypass || bypass->id == reported)
+      replica_.host.bypasses.marks->put(no_bypass_mark(replica_));
+  }
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
 }

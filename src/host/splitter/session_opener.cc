@@ -36,6 +36,23 @@ Task<> begin_recheck(Replica& replica, const char* reason) {
   return replica.ledger.save();
 }
 
+// A point that the log refuses to go back to needs no pin.
+Task<VolumeView> ask_to_attach(Replica& replica, AttachRequest request, Duration patience) {
+  ClusterClient& cluster = replica.host.cluster;
+  std::exception_ptr refusal;
+  try {
+    co_return co_await cluster.call_leader(replica.name.group, request, patience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUsage || !request.origin_change) throw;
+    refusal = std::current_exception();
+  }
+  const OriginNote& origin = replica.ledger.note().origin;
+  if (const UnpinOriginRequest unpin{origin.point, Unpinning::kUnused};
+      origin.is_new && !origin.point.bookmark.empty())
+    co_await deliver(cluster.call_any(unpin, patience), Promise<Done>());
+  std::rethrow_exception(refusal);
+}
+
 }  // namespace
 
 Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Duration patience) {
@@ -79,21 +96,24 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
 
   // The verdict on the disk is void once another has written, be it the original of this clone.
   const bool takes_over = !returns || note_.lineage != view.state.lineage;
-  AttachRequest request{.volume = name.volume,
-                        .size = replica_.primary.size(),
-                        .session = next_session_,
-                        .replaces = current,
-                        .lineage = note_.lineage,
-                        .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
-                        .last_seen = may_have_forgotten_bypass(replica_) ? Timestamp{} : note_.clean.in_log,
-                        .state_id = replica_.host.bypasses.process_id(),
-                        .origin_change = replica_.origin_change};
+  const LastSplitter last = is_served ? LastSplitter::kAsNoted : recall_last_splitter(replica_);
+  AttachRequest request{
+      .volume = name.volume,
+      .size = replica_.primary.size(),
+      .session = next_session_,
+      .replaces = current,
+      .lineage = note_.lineage,
+      .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
+      .last_seen = last == LastSplitter::kMayHaveBeenBypassed ? Timestamp{} : note_.clean.in_log,
+      .state_id = replica_.host.bypasses.process_id(),
+      .origin_change = replica_.origin_change,
+      .was_not_bypassed = last == LastSplitter::kNotBypassed && note_.is_ours(current)};
   for (const std::string& other : view.named_with) {
     if (std::ranges::count(replica_.host.named, VolumeName{name.group, other}) == 0)
       request.no_longer_named.push_back(other);
   }
   replica_.asked_at = runtime().wall_time();
-  view = co_await cluster.call_leader(name.group, request, patience);
+  view = co_await ask_to_attach(replica_, request, patience);
   if (std::exchange(replica_.origin_change, std::nullopt)) replica_.began_origin_change = true;
   if (goes_back) note_.acknowledged = std::max(recounted, std::min(counted, view.state.noted));
   // A log that has gone back with etcd may use positions again, and this session has the present numbering.

@@ -39,7 +39,7 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
             options.claims},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
-  host_.bypasses.rights = options.boot_marks;
+  host_.bypasses.marks = options.boot_marks;
   host_.inherited = options.inherited;
   host_.fills = options.fills;
   host_.verified = options.verified;
@@ -114,6 +114,12 @@ Task<> Splitter::wait_until_served(std::set<std::string> names) {
     co_await volume.wait_until_started();
     volume.require_service();
   }
+}
+
+bool Splitter::is_bypassed() const {
+  return std::ranges::any_of(host_.volumes_in, [&](const auto& entry) {
+    return host_.bypasses.unreported(entry.first).has_value();
+  });
 }
 
 bool Splitter::is_busy() const {

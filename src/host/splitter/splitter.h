@@ -64,6 +64,9 @@ class Splitter {
   // Whether a stop would cut a freeze, a resize or a rollback short.
   bool is_busy() const;
 
+  // A bypass has yet to end, and would not outlast this splitter.
+  bool is_bypassed() const;
+
   // Each throws unless the volumes that are protected could start again after a stop.
   Task<> require_state_directory();
   Task<> require_cluster();

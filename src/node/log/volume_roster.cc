@@ -6,6 +6,7 @@
 #include "base/util/names.h"
 #include "node/log/log_end.h"
 #include "stored/format/bypass_rule.h"
+#include "stored/format/left_behind.h"
 
 namespace varve {
 namespace {
@@ -14,6 +15,28 @@ Record about(VolumeId volume, RecordKind kind, Bytes payload = {}) {
   Record record = make_record(kind, std::move(payload));
   record.volume = volume;
   return record;
+}
+
+// One that has just been killed is told from one that runs by whether it is heard again.
+Task<> refuse_beside_old_splitters(Leader& leader, Attach attach) {
+  constexpr Duration kHeardWithin = 3s;
+  const Timestamp asked = leader.head().time;
+  for (const Instant deadline = now() + kHeardWithin; now() < deadline; co_await sleep_for(50ms)) {
+    bool may_run = false;
+    for (const VolumeState* other : volumes_to_follow(leader.head(), attach)) {
+      if (!other->attached || other->clean_at < asked - kHeardWithin) continue;
+      may_run = true;
+      if (other->clean_at <= asked) continue;
+      const OriginChange& change = attach.origin_change.value();
+      throw Error(
+          ErrorCode::kUsage,
+          "`--from {0}` speaks of the whole group, but the splitter on {1} still serves {2}, which was "
+          "written since\nNothing was changed. Stop that splitter first. Or name each volume that is "
+          "to go back without it: `--from {3}/{4}@position:{5}`",
+          change.from, other->host, other->name, leader.group().name, attach.volume, change.position.value);
+    }
+    if (!may_run) co_return;
+  }
 }
 
 }  // namespace
@@ -99,7 +122,7 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
                      found->id,
                      {request.volume, caller.name, request.session, request.size, 0, request.lineage,
                       Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen, request.state_id,
-                      request.origin_change, request.no_longer_named, true},
+                      request.origin_change, request.no_longer_named, true, request.was_not_bypassed},
                      (!may_have_a_splitter(found->state) || found->state.given_up) &&
                          found->state.session != request.session});
   }
@@ -140,6 +163,14 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
 }
 
 Task<VolumeView> VolumeRoster::handle(Identity caller, AttachRequest request) {
+  if (request.origin_change) {
+    view(leader_->head(), caller, request.volume);
+    check_origin_change(leader_->head(), *request.origin_change);
+    co_await refuse_beside_old_splitters(*leader_, {.volume = request.volume,
+                                                    .host = caller.name,
+                                                    .state_id = request.state_id,
+                                                    .origin_change = request.origin_change});
+  }
   const auto arrival = std::make_shared<Arrival>(Arrival{std::move(caller), std::move(request)});
   const Defer leave([this, place = arrivals_.insert(arrivals_.end(), arrival)] { arrivals_.erase(place); });
   const auto turn = co_await membership_turn_.acquire();

@@ -6,6 +6,8 @@
 #include "node/catalogue/stored_points.h"
 #include "node/ship/outage_merge.h"
 #include "protocol/directory.h"
+#include "stored/format/bypass_rule.h"
+#include "stored/format/doubts.h"
 
 namespace varve {
 namespace {
@@ -26,11 +28,22 @@ std::vector<Bookmark>::iterator find_named(BookmarkList& list, const GroupInfo& 
   return found;
 }
 
-Task<> require_restorable(GroupLog& log, Timestamp time, bool is_for_origin) {
+// Whether the moment needs the word of a host that may never give it. A comparison that runs needs none.
+bool lacks_word_of_host(const GroupState& state, Timestamp time) {
+  const auto is_silent = [&](const Silence& silence) { return silence.since < time; };
+  const auto is_doubted = [&](const auto& entry) {
+    return entry.second.doubt != Doubt::kNone && entry.second.doubted_since < time;
+  };
+  return std::ranges::any_of(silences(state), is_silent) || std::ranges::any_of(state.volumes, is_doubted) ||
+         find_outage(unproven_for_good(state), time) != nullptr;
+}
+
+// Whoever names a moment has resolved it, and may have asked for an unproven one.
+Task<> require_restorable(GroupLog& log, Timestamp time, const CreateBookmarkRequest& request) {
   const std::string name = log.group().name;
   for (const Instant deadline = now() + kSettlePatience;;) {
     GroupState state = log.committed();
-    if (is_for_origin) {  // Whoever resolved it has judged whether it must wait for a host's word.
+    if (request.is_for_origin) {  // Whoever resolved it has judged whether it must wait for a host's word.
       state.judge_only({});
       state.withheld.clear();
       state.volumes.clear();
@@ -46,7 +59,14 @@ Task<> require_restorable(GroupLog& log, Timestamp time, bool is_for_origin) {
       throw Error(ErrorCode::kInGap, "{0} is in a gap{1}: see `varve wait {0} --protected`", name,
                   point ? fmt::format(", and its newest point is {}", format_time(*point)) : "");
     }
-    if (time <= state.settled_until()) co_return;
+    const bool is_unproven = !request.time && lacks_word_of_host(state, time);
+    if (time <= state.settled_until() && !is_unproven) co_return;
+    if (now() >= deadline) {
+      throw Error(ErrorCode::kInGap,
+                  "the present of {} is unproven, so no bookmark was made: {}. To name its last exact point, "
+                  "add `--at latest`",
+                  name, explain_doubt(state, time));
+    }
     co_await sleep_for(50ms);
     co_await log.tick();
   }
@@ -106,7 +126,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   if (request.time > made.time)
     throw Error(ErrorCode::kNotRetained, "a bookmark cannot name a moment in the future");
   made.time = request.time.value_or(made.time);
-  co_await require_restorable(log, made.time, request.is_for_origin);
+  co_await require_restorable(log, made.time, request);
   co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
   Bookmark result;
@@ -142,7 +162,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   // A later leader knows nothing of this call, and may have merged gaps meanwhile.
   if (has_many_outages(log.committed())) {
     co_await log.tick();
-    co_await require_restorable(log, result.time, request.is_for_origin);
+    co_await require_restorable(log, result.time, request);
   }
   co_return result;
 }

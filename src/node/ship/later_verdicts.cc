@@ -43,6 +43,10 @@ void add_later_verdicts(GroupState& shipped, const GroupState& log) {
     for (const Outage& stretch : news_until(shipped.time, stretches, {}))
       insert_stretch(shipped.withheld[host], stretch);
   }
+  for (const auto& [volume, stretches] : log.unproven_volumes) {
+    for (const Outage& stretch : news_until(shipped.time, stretches, {}))
+      insert_stretch(shipped.unproven_volumes[volume], stretch);
+  }
   for (const Outage& stretch : news_until(shipped.time, unplaced_times(log), unplaced_times(shipped)))
     insert_stretch(shipped.mistimed, stretch);
 }

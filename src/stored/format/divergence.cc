@@ -18,8 +18,15 @@ std::string Divergence::describe(std::string_view group, std::string_view volume
 void add_way_back(std::vector<WayBack>& ways_back, WayBack newest) {
   constexpr size_t kMost = 1000;
   const auto moment_of = [](const WayBack& way) { return way.divergence.moment_before; };
-  if (std::ranges::count(ways_back, moment_of(newest), moment_of) > 0) return;
-  if (ways_back.size() >= kMost) ways_back.pop_back();
+  if (const auto same = std::ranges::find(ways_back, moment_of(newest), moment_of); same != ways_back.end()) {
+    if (same->is_of_crash && !newest.is_of_crash) *same = std::move(newest);
+    return;
+  }
+  if (ways_back.size() >= kMost) {
+    const auto spare = std::ranges::find(ways_back, true, &WayBack::is_of_crash);
+    if (spare == ways_back.end() && newest.is_of_crash) return;
+    ways_back.erase(spare == ways_back.end() ? spare - 1 : spare);
+  }
   ways_back.push_back(std::move(newest));
 }
 

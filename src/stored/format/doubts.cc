@@ -6,6 +6,14 @@
 
 namespace varve {
 
+std::vector<Outage> unproven_for_good(const GroupState& state) {
+  std::vector<Outage> all = state.unproven;
+  for (const auto& [volume, stretches] : state.unproven_volumes) {
+    for (const Outage& stretch : stretches) insert_stretch(all, stretch);
+  }
+  return all;
+}
+
 std::vector<Outage> doubtful_stretches(const GroupState& state) {
   std::vector<Outage> stretches = state.unproven_stretches();
   for (const Silence& silence : silences(state)) insert_stretch(stretches, {silence.whole_until()});
@@ -54,6 +62,13 @@ bool awaits_proof(const VolumeState& volume, Timestamp moment) {
 
 std::string explain_doubt(const GroupState& state, Timestamp moment) {
   if (find_outage(state.unproven, moment) == nullptr) {
+    for (const auto& [volume, stretches] : state.unproven_volumes) {
+      if (find_outage(stretches, moment) == nullptr) continue;
+      return fmt::format(
+          "it has every write that the journals kept, but the host of {} was away and may have acknowledged "
+          "more, and none can say any more{}",
+          volume, state.one_splitter_since ? "" : ". `--volume` restores other hosts' volumes");
+    }
     for (const auto& [id, volume] : state.volumes) {
       if (volume.checked_until() < moment) {
         return fmt::format(

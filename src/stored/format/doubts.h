@@ -6,6 +6,9 @@
 
 namespace varve {
 
+// The unproven stretches that will never be proved. In order, and disjoint.
+std::vector<Outage> unproven_for_good(const GroupState& state);
+
 // The moments that may lack acknowledged writes, or be torn: the unproven ones, and those since a host that
 // may bypass was last heard. In order, and disjoint.
 std::vector<Outage> doubtful_stretches(const GroupState& state);

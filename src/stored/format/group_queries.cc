@@ -35,7 +35,7 @@ Timestamp GroupState::settled_until() const {
 }
 
 std::vector<Outage> GroupState::unproven_stretches() const {
-  std::vector<Outage> stretches = unproven;
+  std::vector<Outage> stretches = unproven_for_good(*this);
   for (const auto& [id, volume] : volumes) {
     if (volume.doubt != Doubt::kNone) insert_stretch(stretches, {volume.doubted_since});
     if (volume.rechecked_since) insert_stretch(stretches, {*volume.rechecked_since});
@@ -106,6 +106,8 @@ void GroupState::judge_only(std::span<const std::string> names) {
       volume.vouched_until.reset();
     }
   }
+  std::erase_if(unproven_volumes,
+                [&](const auto& entry) { return has_any && std::ranges::count(names, entry.first) == 0; });
   std::vector<Outage> explained;
   for (const FirstCopy& copy : copying) insert_stretch(explained, copy.when);
   for (const Outage& stretch : explained) remove_stretch(first_copies, stretch);

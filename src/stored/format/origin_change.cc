@@ -4,7 +4,7 @@
 
 #include "base/util/names.h"
 #include "stored/format/bypass_rule.h"
-#include "stored/format/group_state.h"
+#include "stored/format/left_behind.h"
 
 namespace varve {
 namespace {
@@ -20,29 +20,71 @@ void take_off(GroupState& state, const auto& is_meant) {
                 [](const auto& entry) { return entry.second.named_with.empty() && !entry.second.is_behind; });
 }
 
-void begin(GroupState& state, const Attach& attach, const OriginChange& change) {
-  const std::string& first = attach.volume;
-  const auto known = state.awaited_disks.find(first);
-  const bool follows = known != state.awaited_disks.end() && known->second.position == change.position;
-  if (follows && !known->second.named_with.empty()) return;
-  const auto is_behind = [&](const VolumeState& volume) {
-    return volume.phase != VolumePhase::kFirstCopy && volume.written_at > change.time;
-  };
-  for (const auto& [id, volume] : state.volumes) {
-    if (change.is_of_group && !follows && is_behind(volume) && volume.disk.origin != change.position)
-      state.awaited_disks[volume.name] = {change.from, change.position, "", true};
-  }
+bool is_behind(const VolumeState& volume, const OriginChange& change) {
+  return volume.phase != VolumePhase::kFirstCopy && volume.written_at > change.time;
+}
+
+// If not, its volumes only go on from where they were, and nothing can mix.
+bool takes_back(const GroupState& state, const OriginChange& change) {
+  return std::ranges::any_of(change.volumes, [&](const std::string& name) {
+    const std::optional<VolumeId> id = state.find_volume(name);
+    return id && is_behind(state.volumes.at(*id), change);
+  });
+}
+
+// The volume's part in this very change, or null.
+const AwaitedDisk* part_in(const GroupState& state, const OriginChange& change, const std::string& volume) {
+  const auto known = state.awaited_disks.find(volume);
+  return known != state.awaited_disks.end() && known->second.position == change.position ? &known->second
+                                                                                         : nullptr;
+}
+
+uint64_t splitter_of(const Attach& attach) {
   VolumeState attaching;
   note_splitter(attaching, attach);
+  return attaching.splitter;
+}
+
+// The volumes of other splitters that the attachment makes the log await.
+std::vector<const VolumeState*> left_behind(const GroupState& state, const Attach& attach) {
+  const OriginChange& change = attach.origin_change.value();
+  const AwaitedDisk* own = part_in(state, change, attach.volume);
+  // The splitter that it follows has seen to them, unless this is the first to take a volume back.
+  const bool follows = own != nullptr && (own->must_follow || !takes_back(state, change));
+  std::vector<const VolumeState*> found;
+  if (!change.is_of_group || follows) return found;
+  const uint64_t splitter = splitter_of(attach);
+  for (const auto& [id, volume] : state.volumes) {
+    const AwaitedDisk* part = part_in(state, change, volume.name);
+    if (is_behind(volume, change) && volume.disk.origin != change.position && volume.splitter != splitter &&
+        (part == nullptr || part->named_with.empty()) && std::ranges::count(change.volumes, volume.name) == 0)
+      found.push_back(&volume);
+  }
+  return found;
+}
+
+void begin(GroupState& state, const Attach& attach, const OriginChange& change) {
+  const std::string& first = attach.volume;
+  if (const AwaitedDisk* own = part_in(state, change, first); own != nullptr && !own->named_with.empty())
+    return;
+  const bool must_follow = takes_back(state, change);
+  for (const VolumeState* volume : left_behind(state, attach))
+    state.awaited_disks[volume->name] = {change.from, change.position, "", true, must_follow};
   for (const std::string& name : change.volumes) {
     const std::optional<VolumeId> id = state.find_volume(name);
-    const bool has_attached = id && state.volumes.at(*id).splitter == attaching.splitter;
-    state.awaited_disks[name] = {change.from, change.position, has_attached ? name : first,
-                                 id && is_behind(state.volumes.at(*id))};
+    const bool has_attached = id && state.volumes.at(*id).splitter == splitter_of(attach);
+    const bool goes_back = id && is_behind(state.volumes.at(*id), change);
+    state.awaited_disks[name] = {change.from, change.position, has_attached ? name : first, goes_back,
+                                 goes_back};
   }
 }
 
 }  // namespace
+
+std::vector<const VolumeState*> volumes_to_follow(const GroupState& state, const Attach& attach) {
+  if (!attach.origin_change || !takes_back(state, *attach.origin_change)) return {};
+  return left_behind(state, attach);
+}
 
 void check_origin_change(const GroupState& state, const OriginChange& change) {
   size_t awaited = state.awaited_disks.size();
@@ -65,7 +107,8 @@ void note_origin_change(GroupState& state, const Attach& attach) {
   }
   if (attach.origin_change) begin(state, attach, *attach.origin_change);
   const auto own = state.awaited_disks.find(attach.volume);
-  if (own != state.awaited_disks.end() && !own->second.named_with.empty())
+  if (own == state.awaited_disks.end()) return;
+  if (own->second.must_follow ? attach.origin_change.has_value() : !own->second.named_with.empty())
     own->second.named_with = attach.volume;
 }
 
@@ -74,7 +117,8 @@ bool stop_awaiting(GroupState& state, const std::string& volume) {
   if (entry == state.awaited_disks.end()) return false;
   // A volume is named with itself once it has attached. Until then, this is the splitter that it is to leave.
   const AwaitedDisk& awaited = entry->second;
-  if (awaited.is_behind && !awaited.named_with.empty() && awaited.named_with != volume) return false;
+  const bool is_to_leave = awaited.must_follow || (awaited.is_behind && !awaited.named_with.empty());
+  if (is_to_leave && awaited.named_with != volume) return false;
   state.awaited_disks.erase(entry);
   state.close_finished_outages();
   return true;
@@ -100,10 +144,10 @@ std::vector<std::string_view> volumes_to_come(const GroupState& state) {
 std::string explain_awaited_disk(const GroupState& state) {
   const auto& [name, awaited] = *std::ranges::max_element(
       state.awaited_disks, {}, [](const auto& entry) { return entry.second.is_behind; });
-  return fmt::format("{} has yet to follow the volumes that were started from {}: start it{}", name,
-                     awaited.from,
-                     state.find_volume(name) ? " on the disk that it is to go on with, or retire it"
-                                             : ", or take it off its splitter's command line");
+  return fmt::format(
+      "{} has yet to follow the volumes that were started from {}: start it{}", name, awaited.from,
+      state.find_volume(name) ? " from that point too, or with `--supersede` to keep its disk, or retire it"
+                              : ", or take it off its splitter's command line");
 }
 
 }  // namespace varve

@@ -1,13 +1,15 @@
 """A `slow` group's only splitter dies, and another joins with a volume of its own. The group's `latest` lacks
 the newcomer's saved writes for as long as the first is silent.
 
-Right: `latest` has them. CONTROL=1 stops the first cleanly.
+Right: `latest` has them. CONTROL=1 stops the first cleanly. With MISSING=1 the first itself reboots, and
+returns with one of two volumes.
 """
 
 import os
 import time
+import uuid
 
-from case_lab import Lab, MiB, main, say, stamp
+from case_lab import Lab, MiB, main, say, sh, stamp
 
 
 @main
@@ -21,6 +23,9 @@ def scenario():
         time.sleep(2)
         first.terminate() if os.environ.get("CONTROL") else first.kill()
         first.wait()
+        if second == "first":
+            (lab.dir / "boot_id").write_text(f"{uuid.uuid4()}\n")
+            sh("mount", "--bind", lab.dir / "boot_id", "/proc/sys/kernel/random/boot_id")
         lab.protect(second, b)
         lab.varve("wait", "g", "--protected", "--timeout=15s", check=False)
         lab.write(second, "g/b", 0, b"x" * 4096)

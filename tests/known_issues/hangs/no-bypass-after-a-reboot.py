@@ -1,7 +1,7 @@
 """The only host of a `slow` group reboots while the cluster is down. `varve bypass` refuses, so its
 application cannot start until the cluster is back.
 
-Right: the bypass frees it, inside a gap. CONTROL=1 restarts the splitter with no reboot.
+Right: the bypass frees it, inside a gap. CONTROL=1 leaves the splitter running.
 """
 
 import os
@@ -19,12 +19,12 @@ def scenario():
         lab.varve("wait", "g", "--protected", "--shipped")
         time.sleep(3)
         lab.kill(*lab.nodes)
-        splitter.kill()
-        splitter.wait()
         if not os.environ.get("CONTROL"):
+            splitter.kill()
+            splitter.wait()
             (lab.dir / "boot_id").write_text(f"{uuid.uuid4()}\n")
             sh("mount", "--bind", lab.dir / "boot_id", "/proc/sys/kernel/random/boot_id")
-        splitter = lab.protect("h", volume, wait=False)
+            splitter = lab.protect("h", volume, wait=False)
         time.sleep(5)
         done = lab.varve(
             "--config", lab.home / "host.toml", "bypass", "--state", lab.dir / "h.state", "--yes", check=False

@@ -2,7 +2,6 @@
 #include "protocol/access_messages.h"
 #include "unit/splitter/estate.h"
 #include "unit/splitter/unproven.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -29,6 +28,14 @@ Task<> cut_off_and_bypass(TestHost& host) {
   host.cut_off();
   EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
   co_await host.scribble(3);
+}
+
+// So that v is the first volume, which is the one that is restored.
+Task<> protect_two_volumes(Estate& estate, TestHost& host) {
+  co_await host.protect();
+  co_await host.stop();
+  host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB);
+  co_await host.protect();
 }
 
 TEST(Bypass, FreesAWaitingWriteAndEndsByItselfWithAGapAndAnAuditEntry) {
@@ -161,10 +168,7 @@ TEST(Bypass, IsAGapEvenIfItsFileIsDamaged) {
 TEST(Bypass, AVolumeThatReturnsWithoutItsSiblingMakesNoTornPoint) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
-    co_await host.protect();  // So v is the first volume, which is the one that is restored.
-    co_await host.stop();
-    host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB);
-    co_await host.protect();
+    co_await protect_two_volumes(estate, host);
     host.cut_off();
     EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
     co_await host.volume("g/w").write(0, estate.noise(10));
@@ -208,57 +212,94 @@ TEST(Bypass, AHeldVolumeWhoseNoteWentBackTakesNoEarlierMomentBack) {
   });
 }
 
-TEST(Bypass, StartsACrashedSplitterAndOutlastsItsNextCrash) {
+TEST(Bypass, EndsWithItsSplitterWhoseSuccessorWaitsAndReportsIt) {
+  for (const auto crash : {&TestHost::power_cut, &TestHost::kill}) {
+    simulate([=](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      co_await host.scribble(3);
+      const Bytes content = host.primary->content();
+      host.cut_off();
+      co_await sleep_for(5s);
+      const Timestamp before = co_await Estate::moment();
+      co_await cut_off_and_bypass(host);
+      const Timestamp inside = co_await Estate::moment();
+      (host.*crash)();
+      const Promise<> started;
+      Scope starting;
+      starting.spawn(deliver(host.start(), started));
+      EXPECT_EQ(co_await bypass(host), Outcome::kRefused);
+      co_await sleep_for(40s);
+      EXPECT_FALSE(started.settled());
+
+      estate.network.heal();
+      co_await started.get();
+      co_await sleep_for(20s);
+      co_await host.expect_mirrored();
+      EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+      EXPECT_TRUE((co_await ask_for(estate, before)).content == content);
+    });
+  }
+}
+
+TEST(Bypass, BeginsItsGapThoughEveryNodeWasKilledEarlier) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
-    co_await host.protect();
+    co_await protect_two_volumes(estate, host);
     co_await host.scribble(3);
     const Bytes content = host.primary->content();
-    host.kill();
-    co_await sleep_for(2s);
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    co_await sleep_for(10s);
     const Timestamp before = co_await Estate::moment();
-    host.cut_off();
-    const Promise<> started;
-    Scope starting;
-    starting.spawn(deliver(host.start(), started));
-    co_await sleep_for(40s);
-    EXPECT_FALSE(started.settled());
-    const Instant ordered = now();
     EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
-    co_await started.get();
-    EXPECT_LT(now() - ordered, 3s);
     co_await host.scribble(3);
     const Timestamp inside = co_await Estate::moment();
-    host.kill();
-    co_await host.start();
-    co_await host.scribble(3);
-
-    host.power_cut();
-    estate.network.heal();
-    co_await host.start();
+    for (const auto& [name, machine] : estate.machines) co_await estate.start_node(name);
     co_await sleep_for(20s);
     co_await host.expect_mirrored();
     EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
-    EXPECT_TRUE(co_await estate.restore(before) == content);
+    EXPECT_TRUE((co_await ask_for(estate, before)).content == content);
   });
 }
 
-TEST(Bypass, AtAStartIsAGapThoughTheDeadSplittersLastRecordArrivesLate) {
+TEST(Bypass, ASplitterThatOnlyCrashedHoldsNothingBackForAVolumeThatIsLateOrMissing) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
-    co_await host.protect();
-    host.cut_off();
+    co_await protect_two_volumes(estate, host);
     co_await sleep_for(2s);
     host.kill();
-    Scope starting;
-    starting.spawn(host.start());
-    EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
-    co_await starting.join();
+    auto sibling = std::move(host.second_primary);
+    co_await host.start();
+    co_await sleep_for(5s);
     co_await host.scribble(3);
-    const Timestamp inside = co_await Estate::moment();
+    const Timestamp without = co_await Estate::moment();
+    EXPECT_TRUE((co_await ask_for(estate, without)).content == host.primary->content());
+    host.kill();
+    host.second_primary = std::move(sibling);
+    co_await host.protect();
+    co_await sleep_for(5s);
+    EXPECT_THAT((co_await estate.state()).unproven_stretches(), IsEmpty());
+  });
+}
+
+TEST(Bypass, ThatAStateDirectoryHasForgottenStillHoldsAMissingVolume) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await protect_two_volumes(estate, host);
+    co_await sleep_for(2s);
+    host.cut_off();
+    co_await sleep_for(2s);
+    const auto state = host.state.take_copy();
+    EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
+    co_await host.volume("g/w").write(0, estate.noise(10));
+    host.kill();
+    host.state.put_back(state);
+    host.second_primary.reset();
     estate.network.heal();
-    co_await sleep_for(20s);
-    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+    co_await host.start();
+    co_await sleep_for(5s);
+    co_await host.scribble(3);
+    EXPECT_EQ(co_await refusal_of_now(estate), ErrorCode::kInGap);
   });
 }
 
@@ -267,19 +308,18 @@ void expect_gap_from_the_bypass(bool restarts, bool is_given_up) {
     TestHost host(estate);
     co_await host.protect();
     host.cut_off();
-    if (restarts) host.kill();
     co_await sleep_for(1s);
     const NodeName leader = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader;
     estate.machines.at(leader).node.reset();
     co_await sleep_for(5s);
     const Timestamp unproven = co_await Estate::moment();
     const Bytes content = host.primary->content();
-    Scope starting;
-    if (restarts) starting.spawn(host.start());
     EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
-    co_await starting.join();
     co_await host.scribble(1);
     const Timestamp inside = co_await Estate::moment();
+    if (restarts) host.kill();
+    Scope starting;
+    if (restarts) starting.spawn(host.start());
     if (is_given_up) {
       for (auto& [name, machine] : estate.machines) machine.node.reset();
       for (const auto& [name, machine] : estate.machines) co_await estate.start_node(name);
@@ -306,12 +346,8 @@ TEST(Bypass, IsAGapThoughThePowerFailsRightAfterItsFirstWrite) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
-    host.kill();
     host.cut_off();
-    Scope starting;
-    starting.spawn(host.start());
     EXPECT_EQ(co_await bypass(host), Outcome::kBypassed);
-    co_await starting.join();
     co_await host.scribble(1);
     host.power_cut();
     const Timestamp inside = co_await Estate::moment();
@@ -359,16 +395,10 @@ void expect_refusal_after_going_back(Past past, void (TestHost::*crash)()) {
 }
 
 TEST(Bypass, IsRefusedOnceAStateDirectoryIsBackBeforeANewcomer) {
-  for (const Past past : {Past::kPlain, Past::kInBypass}) {
+  for (const Past past : {Past::kPlain, Past::kInBypass, Past::kOnAnotherMachine}) {
     for (const auto crash : {&TestHost::power_cut, &TestHost::kill})
       expect_refusal_after_going_back(past, crash);
   }
-}
-
-TEST(KnownIssue, AMachineThatHasFailedOverIsBypassedBesideANewcomer) {
-  expect_known_issue("the group tears", [](bool fails_over) {
-    expect_refusal_after_going_back(fails_over ? Past::kOnAnotherMachine : Past::kPlain, &TestHost::kill);
-  });
 }
 
 TEST(Bypass, IsNotServedOnceItsHostHasGoneBackToBeforeIt) {

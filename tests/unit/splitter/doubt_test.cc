@@ -351,18 +351,21 @@ TEST(Doubt, AVouchThatWasHeldUpDoesNotHideWhatAGivenUpHostWroteAlone) {
   EXPECT_THAT(state.gaps, ElementsAre(Outage{stalled}));
 }
 
-TEST(Doubt, ASplitterThatCannotKnowItsLastWriteProvesOnlyWhatFollowsTheRestart) {
+TEST(Doubt, AnOnlyHostThatLostPowerWithItsNodesProvesAllButTheTimeInWhichItCouldBeBypassed) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
     const Bytes saved = co_await write(estate, host);
     host.power_cut();
     for (auto& [name, machine] : estate.machines) machine.node.reset();
+    const Timestamp promised = co_await Estate::moment();
+    co_await sleep_for(3s);
     const Timestamp down = co_await Estate::moment();
     co_await restart_all_nodes(estate);
     co_await host.start();
     co_await sleep_for(1min);
     EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+    EXPECT_TRUE((co_await ask_for(estate, promised)).content == host.primary->content());
     Reader reader(estate, false);
     co_await reader.open_unproven(down);
     EXPECT_TRUE(co_await reader.read() == saved);

@@ -1,6 +1,6 @@
 #include "base/util/units.h"
 #include "rollback_rig.h"
-#include "world/known_issue.h"
+#include "unit/splitter/unproven.h"
 
 namespace varve::splitter {
 namespace {
@@ -500,21 +500,28 @@ TEST(Lineage, ACloneThatLacksOnlyAWriteNotKnownAsAcknowledgedIsFollowedAsAfterAC
   });
 }
 
-TEST(KnownIssue, ARecentCloneBecomesLatest) {
-  expect_known_issue("the clone is served", [](bool is_recent) {
-    const auto body = [&](Estate& estate) -> Task<> {
-      TestHost original(estate);
-      co_await original.protect();
-      co_await sleep_for(1s);
-      TestHost clone(estate);
-      clone_host(original, clone);
-      co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
-      if (!is_recent) co_await sleep_for(1s);
-      original.kill();
-      EXPECT_EQ(co_await failure_of(clone.start()), ErrorCode::kUsage) << "the clone is served";
-    };
-    simulate(body, {}, 1);
-  });
+// It has the same disks as its original after a power cut, so it is served.
+TEST(Lineage, TheSavedWritesThatARecentCloneLacksOutlastRetention) {
+  const auto body = [&](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await original.protect();
+    co_await sleep_for(1s);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+    original.kill();
+    co_await clone.protect();
+    co_await clone.scribble(5);
+    co_await sleep_for(1min);
+    co_await estate.ship();
+    co_await thin(estate);
+    const std::vector<WayBack> ways = (co_await estate.state()).pinned_ways_back();
+    EXPECT_THAT(ways, testing::SizeIs(1));
+    for (const WayBack& way : ways)
+      EXPECT_TRUE((co_await ask_for(estate, way.divergence.moment_before)).content ==
+                  original.primary->content());
+  };
+  simulate(body, kBriefPolicy, 1);
 }
 
 TEST(Lineage, ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog) {

@@ -2,7 +2,6 @@
 #include "base/util/units.h"
 #include "origin_rig.h"
 #include "rollback_rig.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -52,17 +51,61 @@ TEST(OriginChange, NoPointHasOneHostsVolumeFromBeforeItAndAnothersFromAfter) {
   }
 }
 
-TEST(KnownIssue, AnotherHostsOldSplitterKeepsAChangeOfOriginOpen) {
-  expect_known_issue("a moment mixes old and new", [](bool other_runs) {
+TEST(OriginChange, ItIsRefusedWhileAnotherHostsOldSplitterRunsAndNamesTheWayOn) {
+  for (const bool fills : {true, false}) {
     with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
-      co_await work_past_a_bookmark(estate, hosts);
+      const Images then = co_await work_past_a_bookmark(estate, hosts);
+      const Images present = hosts.primaries();
       co_await hosts.one.stop();
-      if (!other_runs) co_await hosts.other.stop();
-      go_back(estate, hosts.one, {});
-      co_await hosts.one.start();
-      co_await sleep_for(10s);
-      EXPECT_FALSE(co_await hosts.history_at(co_await Estate::moment())) << "a moment mixes old and new";
+      go_back(estate, hosts.one, fills ? Bytes(std::string(then.at("v").size(), '\0')) : then.at("v"));
+      hosts.one.options.fills = fills;
+      std::string refusal;
+      hosts.one.options.on_failure = [&](auto&, std::string_view reason) { refusal = reason; };
+      co_await expect_refused(hosts.one);
+      EXPECT_EQ(co_await count_pins(estate), 0);
+      EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == present);
+      const size_t at = refusal.find("g/v@position:");
+      if (at == std::string::npos) throw Error(ErrorCode::kFailed, "no way on in {:?}", refusal);
+      hosts.one.options.claims = {{"g/v", refusal.substr(at + 4, refusal.find('`', at) - at - 4)}};
+      co_await hosts.one.protect();
+      EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == then.at("v"));
     });
+  }
+}
+
+TEST(OriginChange, AnOldDiskEndsNoWaitUntilAnOperatorChoosesIt) {
+  with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+    const Images then = co_await work_past_a_bookmark(estate, hosts);
+    co_await hosts.one.stop();
+    hosts.other.cut_off();
+    co_await sleep_for(1s);
+    go_back(estate, hosts.one, {});
+    co_await hosts.one.start();
+    estate.network.heal();
+    co_await sleep_for(20s);
+    co_await hosts.other.scribble(1);
+    EXPECT_FALSE(co_await hosts.history_at(co_await Estate::moment()));
+    co_await hosts.other.stop();
+    const std::vector<Outage> suspect = (co_await estate.state()).suspect;
+    co_await expect_refused(hosts.other);
+    hosts.other.options.supersedes_until = co_await Estate::moment();
+    co_await hosts.other.protect();
+    const Images chosen{{"v", then.at("v")}, {"w", hosts.other.primary->content()}};
+    EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == chosen);
+    EXPECT_EQ((co_await estate.state()).suspect, suspect);
+  });
+}
+
+TEST(OriginChange, OneThatTakesNothingBackGoesOnBesideARunningSplitter) {
+  with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+    co_await hosts.scribble();
+    hosts.one.kill();
+    co_await bookmark(estate, "then");
+    co_await hosts.other.scribble(5);
+    const Images present = hosts.primaries();
+    go_back(estate, hosts.one, {});
+    co_await hosts.one.protect();
+    EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == present);
   });
 }
 
@@ -90,13 +133,13 @@ TEST(OriginChange, TheOldSplitterOfAVolumeThatWasNamedEndsNoWait) {
   simulate(body, {}, 1);
 }
 
-TEST(OriginChange, OneVolumeGoesBackAloneIfItIsNamedAloneOrTheOtherRunsOrIsRetired) {
+TEST(OriginChange, OneVolumeGoesBackAloneIfItIsNamedAloneOrTheOtherIsRetired) {
   for (const int way : {0, 1, 2}) {
     with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
       const Images then = co_await work_past_a_bookmark(estate, hosts);
       co_await hosts.one.stop();
       if (way != 1) co_await hosts.other.stop();
-      go_back(estate, hosts.one, {}, way == 0 ? "g/v" : "g");
+      go_back(estate, hosts.one, {}, way == 2 ? "g" : "g/v");
       co_await hosts.one.start();
       if (way == 2) co_await retire(estate, "w");
       EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == then.at("v"));

@@ -223,11 +223,6 @@ Task<> read_with_consent_and_come_back(Estate& estate, bool bypasses, bool resta
   EXPECT_EQ(co_await failure_of(estate.restore(before)), std::nullopt);
 }
 
-TEST(WrongDisk, AConsentFreesAReadInABypassAndNoLaterMomentIsExact) {
-  for (const bool restarts : {false, true})
-    simulate([&](Estate& estate) { return read_with_consent_and_come_back(estate, true, restarts); });
-}
-
 TEST(WrongDisk, AConsentFreesAReadInAGapGroupAndNoLaterMomentIsExact) {
   for (const bool restarts : {false, true}) {
     simulate([&](Estate& estate) { return read_with_consent_and_come_back(estate, false, restarts); },
