@@ -50,6 +50,12 @@ def send_until_full(connection):
         raise AssertionError("the splitter took it all")
 
 
+def assert_is_closed_at_its_write(client):
+    with pytest.raises(nbd.Error):
+        client.pwrite(OLD, 0)
+    assert not client.aio_is_ready()
+
+
 def wait_until_no_client(lab, group):
     """The splitter lets a volume shrink only once every connection to it has ended."""
     shrink = ("volume", "resize", f"{group}/v", SIZE - PIECE, "--yes")
@@ -72,6 +78,9 @@ def test_writes_left_unread_in_a_stall(lab, over_tcp, is_standby):
     try:
         send_until_full(first)
         first.close()
+        if is_standby and over_tcp:
+            assert_is_closed_at_its_write(second)
+            second = None
         second = second or host.client("g/v")
         cookie = second.aio_pwrite(NEW, 0)
         for _ in range(10):
@@ -100,10 +109,54 @@ def test_writes_that_are_still_on_their_way(shared_lab, group):
     first.close()
     time.sleep(0.2)
     second = second or host.client(f"{group}/v")
-    second.pwrite(NEW[: 2 * PIECE], 0)
+    try:
+        second.pwrite(NEW[: 2 * PIECE], 0)
+    except nbd.Error:  # The test was so slow that an old write came first.
+        assert group == "standby"
+        (second := host.client(f"{group}/v")).pwrite(NEW[: 2 * PIECE], 0)
     second.shutdown()
     wait_until_no_client(shared_lab, group)
     assert_holds(shared_lab, host, group, NEW[: 2 * PIECE])
+
+
+@pytest.mark.parametrize("group", ["later", "earlier", "replaced"])
+def test_a_write_that_a_proxy_held_back(shared_lab, group):
+    """To the splitter a dead client's proxy is a live client that writes late."""
+    host = protect(shared_lab, group, over_tcp=True)
+    successor = host.client(f"{group}/v") if group == "earlier" else None
+    proxy = host.client(f"{group}/v")
+    successor = successor or host.client(f"{group}/v")
+    successor.pwrite(NEW[:PIECE], 0)
+    if group == "replaced":
+        host.replace()
+    assert proxy.pread(PIECE, 0) == NEW[:PIECE]
+    assert_is_closed_at_its_write(proxy)
+    successor.pwrite(NEW[:PIECE], PIECE)
+    assert not successor.can_multi_conn()
+    assert_holds(shared_lab, host, group, NEW[: 2 * PIECE])
+
+
+def crash_beside_a_paused_client(folder):
+    """In a network namespace of its own."""
+    run("ip", "link", "set", "lo", "up")
+    with Lab(folder, journal_size="64MiB") as lab:
+        hosts = {group: protect(lab, group, over_tcp=True) for group in ("idle", "busy", "paused")}
+        clients = {group: open_export(host.connect(), f"{group}/v") for group, host in hosts.items()}
+        for group in ("busy", "paused"):
+            clients[group].sendall(struct.pack(">IHHQQI", 0x25609513, 0, READ, 0, 0, SIZE))
+            assert clients[group].recv(16, socket.MSG_WAITALL) == struct.pack(">IIQ", 0x67446698, 0, 0)
+        ports = f"{{ {hosts['idle'].address}, {hosts['busy'].address} }}"
+        run("nft", f"table ip t {{ chain c {{ type filter hook input priority 0; tcp dport {ports} drop; }}; }}")
+        assert len(clients["busy"].recv(SIZE)) > 0  # More is sent, and never acknowledged.
+        wait_until_no_client(lab, "idle")
+        wait_until_no_client(lab, "busy")
+        assert clients["paused"].makefile("rb").read(SIZE) == bytes(SIZE)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_a_client_whose_machine_has_crashed_is_dropped_and_a_paused_one_is_not(folder):
+    script = f"from tests.system.test_dead_clients import *; crash_beside_a_paused_client(Path('{folder}'))"
+    run("unshare", "--net", sys.executable, "-c", script, cwd=Path(__file__).parents[2], timeout=500)
 
 
 def die_while_the_proof_is_on_its_way(folder):
@@ -205,7 +258,8 @@ def test_a_client_that_has_only_stopped_sending_is_served(shared_lab, over_tcp):
     group = f"half{over_tcp:d}"
     host = protect(shared_lab, group, over_tcp)
     first = open_export(host.connect(), f"{group}/v")
-    host.client(f"{group}/v").pwrite(NEW[: 8 * PIECE], 0)
+    other = host.client(f"{group}/v")
+    other.pread(PIECE, 0) if over_tcp else other.pwrite(NEW[: 8 * PIECE], 0)
     offsets = range(0, 8 * PIECE, PIECE)
     first.sendall(b"".join(request(WRITE, offset, OLD) for offset in offsets) + request(DISCONNECT))
     first.shutdown(socket.SHUT_WR)
@@ -227,8 +281,14 @@ def test_clients_that_have_only_stopped_sending_wait_for_each_other(lab, over_tc
             time.sleep(0.3)
     finally:
         lab.resume(*lab.names("node"))
-    for offset, client in clients.items():
-        assert client.makefile("rb").read() == struct.pack(">IIQ", 0x67446698, 0, offset)
+    replies = {offset: client.makefile("rb").read() for offset, client in clients.items()}
+    served = [offset for offset, reply in replies.items() if reply == struct.pack(">IIQ", 0x67446698, 0, offset)]
+    # Over TCP, the first of those that waited overtakes the rest, which are closed with no answer.
+    assert len(served) >= (2 if over_tcp else len(clients))
+    reader = host.client("g/v")
+    for offset, reply in replies.items():
+        assert offset in served or len(reply) < 8
+        assert reader.pread(512, offset) == (OLD[:512] if offset in served else bytes(512))
 
 
 @pytest.mark.parametrize("is_structured", [False, True], ids=["simple", "structured"])
@@ -256,7 +316,7 @@ def test_readers_that_have_only_stopped_sending_wait_in_a_crowd(lab, is_structur
 
 
 def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(shared_lab):
-    """Each newcomer makes the older ones prove that they are there, amid their reads."""
+    """Each newcomer makes the writer prove that it is there, amid its reads and those of others."""
     host = protect(shared_lab, "busy", over_tcp=True)
     clients = [host.client("busy/v") for _ in range(3)]
     for turn in range(12):
@@ -264,7 +324,8 @@ def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(sha
         content, work = bytes([turn + 1]) * PIECE, []
         for index, client in enumerate(clients):
             before, after = nbd.Buffer(PIECE), nbd.Buffer(PIECE)
-            cookies = client.aio_pread(before, 8 * MiB), client.aio_pwrite(content, index * PIECE)
+            cookies = [client.aio_pread(before, 8 * MiB)]
+            cookies += [client.aio_pwrite(content, at * PIECE) for at in range(3) if index == 0]
             work.append((client, (*cookies, client.aio_pread(after, 9 * MiB)), (before, after)))
         if turn % 4 == 3:
             host.replace()
@@ -273,4 +334,4 @@ def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(sha
                 while not client.aio_command_completed(cookie):
                     client.poll(-1)
             assert all(buffer.is_zero() for buffer in buffers)
-        assert clients[0].pread(3 * PIECE, 0) == content * 3
+        assert clients[1].pread(3 * PIECE, 0) == content * 3

@@ -127,7 +127,6 @@ Task<Socket> Acceptor::accept() {
   boost::system::error_code ignored;  // A client that has gone already shows in the first read.
   if (path_.empty()) {
     std::ignore = socket.set_option(Tcp::no_delay(true), ignored);
-    std::ignore = socket.set_option(asio::socket_base::keep_alive(true), ignored);
   } else {
     std::ignore = socket.set_option(asio::socket_base::send_buffer_size(4 * kMiB), ignored);
   }

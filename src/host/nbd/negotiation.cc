@@ -165,6 +165,7 @@ class Negotiation {
     chosen.on_connect();
     terms_.chosen.reset(&chosen);
     terms_.name = name;
+    terms_.agreed_at = now();
     terms_.block_status = block_status_for_ == name;
   }
 
@@ -177,7 +178,9 @@ class Negotiation {
   }
 
   uint16_t abilities(const Export& device) const {
-    return kHasFlags | kSendFlush | kCanMultiConn | (terms_.structured_replies ? kSendDontFragment : 0) |
+    const bool has_one_writer = device.writable() && stream_.wire()->is_tcp();  // See roster.h.
+    return kHasFlags | kSendFlush | (has_one_writer ? 0 : kCanMultiConn) |
+           (terms_.structured_replies ? kSendDontFragment : 0) |
            (device.writable() ? kSendFua | kSendTrim | kSendWriteZeroes : kReadOnly);
   }
 

@@ -15,6 +15,7 @@ struct Terms {
   std::unique_ptr<Export, Disconnect> chosen;  // Its on_connect() has been called.
   bool structured_replies = false;
   bool block_status = false;
+  Instant agreed_at;  // Just before the last reply. Zero if an earlier server sent that.
 };
 
 // Returns once that export has started.

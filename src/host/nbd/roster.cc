@@ -6,10 +6,6 @@
 namespace varve::nbd {
 namespace {
 
-// No application is found dead and followed by another within this. So the busy connections of one client
-// need no proof beyond what their replies give.
-constexpr Duration kQuickestTakeover = 100ms;
-
 // A waiting request gets a byte of its reply once so many clients have come after it, which shows whether its
 // TCP socket is closed. The rest of the early bytes are kept for confirm().
 constexpr std::array<size_t, 3> kFollowersForProbe{4, 32, 128};
@@ -24,10 +20,15 @@ Task<> poll_until(std::function<bool()> is_so) {
 
 }  // namespace
 
-Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted)
-    : roster_(roster), wire_(wire), replies_(replies), followed_at_(is_doubted ? alive_at_ : Instant()) {
+Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, Instant agreed_at,
+                   const ClientState& inherited)
+    : roster_(roster),
+      wire_(wire),
+      replies_(replies),
+      doubted_at_(inherited.is_doubted ? alive_at_ : Instant()),
+      is_overtaken_(inherited.is_overtaken || roster.changed_at_ >= agreed_at) {
   for (Seat* older : roster.seats_) {
-    older->followed_at_ = now();
+    older->doubted_at_ = now();
     ++older->followers_;
   }
   place_ = roster.seats_.insert(roster.seats_.end(), this);
@@ -55,42 +56,35 @@ bool Roster::Seat::may_have_left(Instant time) const {
   return replies_.is_change_owed() && alive_at_ <= time && wire_.is_tcp();
 }
 
-Wire::Peer Roster::Seat::require_peer() const {
-  const Wire::Peer peer = wire_.peer();
-  if (peer == Wire::Peer::kGone) throw Error(ErrorCode::kUnavailable, "the client has gone");
-  return peer;
+void Roster::Seat::require_right_to_change() const {
+  if (wire_.peer() == Wire::Peer::kGone) throw Error(ErrorCode::kUnavailable, "the client has gone");
+  if (is_overtaken_ && wire_.is_tcp()) {
+    throw Error(ErrorCode::kFenced,
+                "another has written since it connected, and over TCP only one may write at a time: it must "
+                "connect again");
+  }
 }
 
 bool Roster::Seat::may_change() {
-  if (!is_doubted()) return true;
-  const bool is_open = require_peer() == Wire::Peer::kOpen;
-  if (wire_.is_tcp()) {
-    hear_acknowledgements();
-    return is_open && has_outlived_others();
-  }
+  if (!is_doubted() && !is_overtaken_) return true;
+  require_right_to_change();
+  if (wire_.is_tcp()) return false;
   alive_at_ = now();
+  is_overtaken_ = false;
   return true;
 }
 
-bool Roster::Seat::has_outlived_others() const {
-  return followed_at_ < alive_at_ && overtaken_at_ <= alive_at_ + kQuickestTakeover;
-}
-
-void Roster::Seat::hear_acknowledgements() {
-  const Wire::Delivery delivery = wire_.delivery();
-  if (delivery.acknowledged <= marked_) return;
-  alive_at_ = std::max(alive_at_, std::exchange(marked_at_, now()));
-  marked_ = delivery.sent;
-}
-
 void Roster::Seat::note_change() {
+  roster_.changed_at_ = now();
   for (Seat* other : roster_.seats_) {
-    if (other != this) other->overtaken_at_ = now();
+    if (other == this) continue;
+    other->doubted_at_ = *roster_.changed_at_;
+    other->is_overtaken_ = true;
   }
 }
 
-// An acknowledgement shows life only when its byte was sent. So if another client has acted since, the next
-// byte is sent. One that outlasts them all is taken for a connection of that same client, on a long link.
+// An acknowledgement shows life only when its byte was sent. So if another client has come since, the next
+// byte is sent. Once they are used up the change goes ahead, since none of those clients has written.
 Task<> Roster::Seat::confirm() {
   co_await replies_.wait_until_none_is_owed();
   const size_t last = replies_.sent_early() + kBytesOfProof;
@@ -98,9 +92,9 @@ Task<> Roster::Seat::confirm() {
     const Instant sent_at = now();
     has_sent = replies_.sent_early() < last && replies_.send_byte_early(Command::kWrite);
     co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
-    require_peer();
+    require_right_to_change();
     alive_at_ = sent_at;
-    if (has_outlived_others()) co_return;
+    if (!is_doubted()) co_return;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "host/nbd/stream.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
@@ -16,6 +17,19 @@ thread_local std::unique_ptr<uint8_t[]> spare_input;
 
 // A client that has read nothing for this long is taken to have stopped.
 constexpr Duration kReaderPatience = 200ms;
+
+// A client whose machine has answered nothing for this long has crashed, or is cut off.
+constexpr Duration kLongestSilence = 45s;
+constexpr int kSecondsBetweenProbes = 10;
+
+void probe_when_idle(int socket) {
+  const auto set = [&](int level, int name, int value) {
+    ::setsockopt(socket, level, name, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+}
 
 }  // namespace
 
@@ -39,7 +53,18 @@ std::shared_ptr<Descriptor> share_socket(int socket) {
 Stream::Stream(Socket socket)
     : socket_(std::move(socket)), wire_(std::make_shared<Wire>(socket_.native_handle())) {
   socket_.native_non_blocking(true);
-  sender_.spawn(keep_sending());
+  tasks_.spawn(keep_sending());
+  if (wire_->is_tcp()) tasks_.spawn(hang_up_when_silent());
+}
+
+// The kernel would wait a quarter of an hour for replies to be acknowledged. TCP_USER_TIMEOUT shortens that,
+// but also ends a client that is only paused.
+Task<> Stream::hang_up_when_silent() {
+  probe_when_idle(socket_.native_handle());
+  while (wire_->silence() < kLongestSilence) co_await sleep_for(5s);
+  if (is_given_away_) co_return;
+  spdlog::warn("dropped an NBD client whose machine has stopped answering");
+  wire_->hang_up();
 }
 
 Stream::~Stream() {

@@ -64,6 +64,7 @@ class Stream {
   Signal::Wait wait_for(Socket::wait_type event);
   size_t receive(std::span<uint8_t> room);
   Task<> keep_sending();
+  Task<> hang_up_when_silent();
 
   Socket socket_;  // The wire closes it.
   std::shared_ptr<Wire> wire_;
@@ -74,7 +75,7 @@ class Stream {
   size_t end_ = 0;
   Bytes inherited_input_;  // Comes after that, and before the socket's.
   bool is_given_away_ = false;
-  Scope sender_;
+  Scope tasks_;
 };
 
 }  // namespace varve::nbd

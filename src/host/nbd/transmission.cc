@@ -57,7 +57,7 @@ Transmission::Transmission(Stream& stream, Terms terms, Budget& budget, Roster& 
       share_(budget, terms_.name),
       replies_(std::make_shared<Replies>(stream.wire(), terms_.name, terms_.structured_replies,
                                          inherited.sent_early)),
-      seat_(roster, *stream.wire(), *replies_, inherited.is_doubted),
+      seat_(roster, *stream.wire(), *replies_, terms_.agreed_at, inherited),
       dropped_(inherited.dropped) {}
 
 Task<> Transmission::receive() {
@@ -76,6 +76,7 @@ ClientState Transmission::describe() const {
   ClientState state{terms_.name, terms_.structured_replies, terms_.block_status, stream_.untaken(), dropped_};
   state.sent_early = replies_->sent_early();
   state.is_doubted = seat_.is_doubted();
+  state.is_overtaken = seat_.is_overtaken();
   if (!arriving_) return state;
   const auto& [request, refusal, memory, received] = *arriving_;
   const Bytes head(pack_fields(kRequestMagic, request.flags, request.command, request.cookie, request.offset,

@@ -201,20 +201,20 @@ bool Wire::is_tcp() const {
   return family != AF_UNIX;
 }
 
-Wire::Delivery Wire::delivery() const {
-  int unacknowledged = 0;
-  tcp_info state{};
-  socklen_t size = sizeof state;
-  if (::ioctl(socket_, SIOCOUTQ, &unacknowledged) != 0 ||
-      ::getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &state, &size) != 0)
-    throw_errno("a bad socket");
-  return {state.tcpi_bytes_acked, state.tcpi_bytes_acked + unacknowledged};
-}
-
 bool Wire::is_all_delivered() const {
   if (unsent_ > 0) return false;
-  const auto [acknowledged, sent] = delivery();
-  return acknowledged == sent;
+  int unacknowledged = 0;
+  if (::ioctl(socket_, SIOCOUTQ, &unacknowledged) != 0) throw_errno("a bad socket");
+  return unacknowledged == 0;
+}
+
+// The probes are those of an idle connection, or of a full one. The latest may still be on its way.
+Duration Wire::silence() const {
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  if (::getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &state, &size) != 0) throw_errno("a bad socket");
+  const bool is_overdue = state.tcpi_retransmits > 0 || state.tcpi_probes > 1;
+  return std::chrono::milliseconds(is_overdue ? state.tcpi_last_ack_recv : 0);
 }
 
 Task<> Wire::wait_until_full() {

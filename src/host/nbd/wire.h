@@ -56,14 +56,12 @@ class Wire : public std::enable_shared_from_this<Wire> {
   Peer peer() const;
   bool is_tcp() const;
 
-  // For TCP: the bytes that the client's machine has acknowledged, at least all that have been sent, and
-  // whether it has acknowledged every reply.
-  struct Delivery {
-    uint64_t acknowledged = 0;
-    uint64_t sent = 0;
-  };
-  Delivery delivery() const;
+  // For TCP: whether the client's machine has acknowledged every reply.
   bool is_all_delivered() const;
+
+  // For TCP: how long that machine has sent nothing, if an answer from it is overdue. A paused client's
+  // answers.
+  Duration silence() const;
 
   // Nothing is sent while the socket is full, until resume().
   Task<> wait_until_full();
