@@ -18,8 +18,6 @@ For a quorum, an invited or leaving member counts when the voters that run list 
 | Every waiting member goes by the running ones' word | Two that wait may have the older list on their disks, and make a majority by it |
 | The last voter starts after some seconds without a quorum | A paused member looks the same |
 
-## What is left
+## Since then
 
-- `models/etcd_start.pml` has fixed members, so this part rests on argument and tests.
-- A running member's word counts after 5 s without a change, since it first replays its log. One that replays for longer could name a member that was removed.
-- For about 0.1 s a third member runs before it is listed. A power cut just then, with an old disk and that member late, could lose what was committed meanwhile.
+The running members' word could be stale, and two voters did not count a third. So [nobody is asked any more](bugs/etcd-start-miscounts-a-changing-member.md), and a start must be safe either way.

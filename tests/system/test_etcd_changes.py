@@ -7,6 +7,8 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import pytest
+
 from lab.harness.exports import free_port
 from lab.harness.programs import VARVE, Background, wait_until
 
@@ -129,6 +131,41 @@ def test_a_dead_member_of_three_is_removed_before_its_successor_joins(lab):
         wait_until(lambda: states(lab, cluster)[address] == "up", "the new member")
         lab.kill("etcd2")
         create_group_soon(lab, "g")
+
+
+@pytest.mark.parametrize("is_list_old", [False, True], ids=["invited", "unheard-of"])
+def test_two_voters_do_not_start_without_a_third_that_has_joined(lab, is_list_old):
+    """They have a list from before it became a voter. It may have made commits with either."""
+    cluster, voters, config = lab.root / "cluster.toml", ("etcd2", "etcd3"), lab.dir / "etcd.toml"
+    notes = [lab.data_dir(voter) / "members" for voter in voters]
+
+    def noted(address, is_listed):
+        def is_so():
+            return all(note.exists() and (address.encode() in note.read_bytes()) == is_listed for note in notes)
+
+        wait_until(is_so, "the notes")
+        return notes[0].read_bytes()
+
+    dead = lab.process("etcd1")["address"]
+    lab.kill("etcd1")
+    lab.varve("etcd", "remove", dead, config=cluster)
+    without = noted(dead, False)
+    lab.varve("etcd", "add", address := free_address("127.0.0.1"), "--out", config, config=cluster)
+    invited = noted(address, True)
+    with ExitStack() as stack:
+        third = start(stack, lab.dir, "etcd", config)
+        wait_until(lambda: states(lab, cluster)[address] == "up", "the new member")
+        third.kill()
+        create_group_soon(lab, "g")  # Both voters have all that came before.
+        lab.kill(*voters)
+        for note in notes:
+            note.write_bytes(without if is_list_old else invited)
+        logs = [lab.root / "logs" / f"{voter}.log" for voter in voters]
+        lab.start_together(*voters)
+        wait_until(lambda: any("start-without-missing" in log.read_text() for log in logs), "the question")
+        third.start()
+        create_group_soon(lab, "h")
+        assert [group["name"] for group in lab.json("status")["groups"]] == ["g", "h"]
 
 
 def test_the_founders_are_never_so_few_that_the_rest_have_a_quorum(lab):

@@ -249,6 +249,21 @@ def test_an_etcd_that_refuses_a_flag_is_found_out_before_anything_is_changed(lab
     assert identity(lab, "etcd1") == before
 
 
+def test_a_wrong_release_of_etcd_costs_no_disk(lab):
+    """The script stands in for a release that cannot run on this disk."""
+    (script := lab.fresh_path("bin") / "etcd").parent.mkdir()
+    env, before = lab.env | {"PATH": f"{script.parent}:{lab.env['PATH']}"}, identity(lab, "etcd1")
+    wait_until(lambda: b"clusterVersion" in (lab.data_dir("etcd1") / "member/snap/db").read_bytes(), "a save")
+    lab.varve("group", "create", "g")
+    lab.kill("etcd1")
+    for release in ("3.3.25", "3.99.0"):
+        script.write_text(f'#!/bin/bash\n[[ $* == *--version ]] && echo "etcd Version: {release}"\n')
+        script.chmod(0o755)
+        assert f"etcd {release} cannot run on" in lab.lab("start", "etcd1", env=env, expect=1).stderr
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") == before
+
+
 def test_etcd_heeds_neither_the_environment_nor_the_address_that_a_peer_sends_from(lab):
     lab.kill("etcd1")
     lab.start("etcd1", env=lab.env | {"no_proxy": "*", "ETCD_NAME": "another"})

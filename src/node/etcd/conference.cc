@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <nlohmann/json.hpp>
 
 #include "base/runtime/event_loop.h"
 #include "clients/net/address_book.h"
@@ -46,15 +45,20 @@ Task<PortState> knock_at(Address address) {
   co_return PortState::kSilent;
 }
 
-Conference::Conference(const EtcdConfig& config, MemberDisk own)
+Conference::Conference(const EtcdConfig& config, MemberDisk own, std::string_view last_added)
     : own_(std::move(own)),
       consent_(config.data_dir / "start-without-missing"),
-      network_(config.credentials),
-      http_({config.credentials.authority, config.credentials.certificate, config.credentials.key}) {
+      network_(config.credentials) {
   std::filesystem::remove(consent_);  // It was meant for an earlier start.
   for (size_t member = 0; member < listed_.size(); ++member)
     members_[member].is_voter = listed_[member].state == ListedMember::State::kVoting;
   hear(own_);
+  if (const size_t self = index_of(own_.peer); self < listed_.size()) {
+    members_[self].has_unlisted_member =
+        !last_added.empty() && std::ranges::none_of(listed_, [&](const ListedMember& member) {
+          return last_added.find('"' + url_of(member.peer) + '"') != std::string_view::npos;
+        });
+  }
   server_.handle<CompareDisksRequest>({Role::kNode},
                                       [this](Identity, CompareDisksRequest request) -> Task<MemberDisk> {
                                         hear(request.disk);
@@ -100,7 +104,9 @@ void Conference::hear(const MemberDisk& disk) {
   if (std::ranges::none_of(std::span(members_).first(member), &EtcdPeerView::is_voter) &&
       members_[member].is_voter)
     founding_token_ = disk.founding_token;
-  see(member, {State::kWaiting, disk.log, disk.ballot, disk.log.empty(), true, members_[member].is_voter});
+  const EtcdPeerView& known = members_[member];
+  see(member, {State::kWaiting, disk.log, disk.ballot, disk.log.empty(), true, known.is_voter,
+               known.has_unlisted_member});
 }
 
 size_t Conference::index_of(const Address& peer) const {
@@ -115,28 +121,9 @@ Task<> Conference::look_at(size_t member) {
   } catch (const Error& error) {
     spdlog::debug("{}: {}", listed_[member].peer, error.what());
   }
-  std::set<size_t> in_raft;
-  if (running && !std::ranges::all_of(members_, &EtcdPeerView::is_voter)) in_raft = co_await ask_raft(member);
   EtcdPeerView view = members_[member];
-  view.in_raft = std::move(in_raft);
   view.state = running ? State::kRunning : State::kSilent;
   see(member, view);
-}
-
-// On its port for Raft, etcd answers this without a quorum. Empty if it does not.
-Task<std::set<size_t>> Conference::ask_raft(size_t member) {
-  const HttpResponse reply =
-      co_await http_.send({.url = url_of(listed_[member].peer) + "/members", .stall = kPatience});
-  std::set<size_t> in_raft;
-  try {
-    for (const auto& entry : nlohmann::json::parse(reply.body.text())) {
-      const auto url = entry.at("peerURLs").at(0).get<std::string>();
-      in_raft.insert(index_of(url.substr(url.rfind('/') + 1)));
-    }
-  } catch (const nlohmann::json::exception& error) {
-    spdlog::debug("{}: {} {}", listed_[member].peer, reply.problem, error.what());
-  }
-  co_return in_raft;
 }
 
 Task<> tell_waiting_members(const EtcdConfig& config, Kv& etcd) {

@@ -1,7 +1,6 @@
 // Members that wait to start tell each other about their disks, on the ports that etcd will use for Raft.
 #pragma once
 
-#include "clients/net/http.h"
 #include "clients/net/rpc.h"
 #include "clients/net/tls_network.h"
 #include "node/etcd/member_list.h"
@@ -24,7 +23,8 @@ struct MemberDisk {
 
 class Conference {
  public:
-  Conference(const EtcdConfig& config, MemberDisk own);
+  // `last_added` is as in RaftDisk.
+  Conference(const EtcdConfig& config, MemberDisk own, std::string_view last_added);
 
   // Returns kFound or kResume once choose_etcd_move() does. Returns kWait if another member has a newer list:
   // confer again with that.
@@ -43,7 +43,6 @@ class Conference {
   void hear(const MemberDisk& disk);
   size_t index_of(const Address& peer) const;
   Task<> look_at(size_t member);
-  Task<std::set<size_t>> ask_raft(size_t member);
 
   MemberDisk own_;
   std::filesystem::path consent_;  // An operator makes this file.
@@ -53,7 +52,6 @@ class Conference {
   std::string founding_token_;
   Instant changed_at_ = now();
   TlsNetwork network_;
-  HttpClient http_;
   RpcClient rpc_{network_};
   RpcServer server_;
   Scope tasks_;

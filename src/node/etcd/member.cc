@@ -6,6 +6,7 @@
 #include "config/text.h"
 #include "node/etcd/conference.h"
 #include "node/etcd/database.h"
+#include "node/etcd/release.h"
 
 namespace varve {
 namespace {
@@ -14,7 +15,7 @@ namespace fs = std::filesystem;
 using State = ListedMember::State;
 
 // What a member says of a disk that etcd cannot run on. It is not empty, so nobody founds a new etcd over it.
-constexpr RaftDisk kStalestDisk{.log = {.index = 1}};
+const RaftDisk kStalestDisk{.log = {.index = 1}};
 
 // The list of members may be stale, or a change that an earlier try proposed may commit late. Then the member
 // to remove is gone, or the one to add is there.
@@ -95,7 +96,8 @@ class Preparation {
     {
       const RaftDisk& told = has_failed_trial_ ? kStalestDisk : disk;
       Conference conference(config_,
-                            {config_.member, told.log, list_, load_founding_token(token_file_), told.ballot});
+                            {config_.member, told.log, list_, load_founding_token(token_file_), told.ballot},
+                            told.last_added);
       const auto await_move = [&]() -> Task<std::optional<EtcdMove>> {
         co_return co_await conference.await_move();
       };
@@ -221,7 +223,9 @@ Task<CommandLine> prepare_etcd_member(EtcdConfig config) {
   // A second copy of a running member would take its place in the cluster, and delete its files.
   TlsNetwork(config.credentials).listen(listen_address(config.member));
   fs::permissions(config.data_dir, fs::perms::owner_all);
-  Preparation preparation(config, co_await prepare_etcd_program(config));
+  CommandLine program = co_await prepare_etcd_program(config);
+  co_await require_fitting_release(config.data_dir);
+  Preparation preparation(config, std::move(program));
   co_return co_await preparation.run();
 }
 

@@ -21,14 +21,29 @@ uint64_t number_in(protozero::pbf_reader message, uint32_t field) {
   return message.next(field, protozero::pbf_wire_type::varint) ? message.get_uint64() : 0;
 }
 
+// An entry of {1: 1} has a change of members as {4: data}. That is {2: kind, 4: the member}, and kind 0 adds.
+void note_change_of_members(protozero::pbf_reader entry, RaftDisk& disk) {
+  if (disk.log.index <= disk.last_added_at) disk.last_added.clear();  // A later leader has replaced it.
+  if (number_in(entry, 1) != 1 || !entry.next(4, protozero::pbf_wire_type::length_delimited)) return;
+  protozero::pbf_reader change = entry.get_message();
+  const bool adds = number_in(change, 2) == 0 && change.next(4, protozero::pbf_wire_type::length_delimited);
+  disk.last_added = adds ? change.get_string() : "";
+  disk.last_added_at = disk.log.index;
+}
+
 void apply(protozero::pbf_reader record, RaftDisk& disk) {
   const uint64_t type = number_in(record, 1);
   if (!record.next(3, protozero::pbf_wire_type::length_delimited)) return;
   const protozero::pbf_reader data = record.get_message();
   if (type == kMetadataRecord) disk.member_id = number_in(data, 1);
   if (type == kEntryRecord) disk.log = {number_in(data, 2), number_in(data, 3)};
+  if (type == kEntryRecord) note_change_of_members(data, disk);
   if (type == kStateRecord) disk.ballot = {number_in(data, 1), number_in(data, 2) != 0};
-  if (type == kSnapshotRecord) disk.log = std::max(disk.log, {number_in(data, 2), number_in(data, 1)});
+  if (type != kSnapshotRecord) return;
+  if (const RaftLogEnd end{number_in(data, 2), number_in(data, 1)}; end > disk.log) {
+    disk.log = end;
+    disk.last_added.clear();  // The entries that it has skipped may have removed that one.
+  }
 }
 
 // Each record follows its length, whose top byte says how much padding comes after it.

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace varve {
 
@@ -26,6 +27,8 @@ struct RaftDisk {
   uint64_t member_id = 0;
   RaftLogEnd log;
   RaftBallot ballot;
+  std::string last_added;  // In etcd's JSON, if the last change of members in the log adds one.
+  uint64_t last_added_at = 0;
 };
 
 // Reads a stopped etcd member's write-ahead log, up to the first thing that does not parse.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace varve {
 namespace {
@@ -37,20 +38,20 @@ EtcdMove choose_among(const std::vector<EtcdPeerView>& members, size_t self, Dur
   return one_knows_no_more ? EtcdMove::kResume : EtcdMove::kWaitForOperator;
 }
 
-// Only the last voter that waits, or such a member itself, goes by that word. Two that waited could have
-// older lists on their disks than those that run, and make a majority by those.
-bool counts(const std::vector<EtcdPeerView>& members, size_t self, size_t other, Duration unchanged_for) {
-  if (members[other].is_voter) return true;
-  if (unchanged_for < kWaitForSilent) return false;  // One that has just started is still replaying its log.
-  bool is_named = false;
-  for (size_t index = 0; index < members.size(); ++index) {
-    const EtcdPeerView& voter = members[index];
-    if (index == self || !voter.is_voter || (other == self && voter.state != State::kRunning)) continue;
-    if (voter.state != State::kRunning || !voter.in_raft.contains(other)) return false;
-    is_named = true;
+// The voters, and those of the others whose bit in `chosen` is set.
+struct Lineup {
+  Lineup(const std::vector<EtcdPeerView>& listed, size_t listed_self, uint32_t chosen) {
+    for (size_t index = 0; index < listed.size(); ++index) {
+      bool is_in = listed[index].is_voter || index == listed_self;
+      if (!is_in) is_in = (std::exchange(chosen, chosen >> 1) & 1) != 0;
+      if (index == listed_self) self = members.size();
+      if (is_in) members.push_back(listed[index]);
+    }
   }
-  return is_named;
-}
+
+  std::vector<EtcdPeerView> members;
+  size_t self = 0;
+};
 
 }  // namespace
 
@@ -63,14 +64,24 @@ EtcdReturn choose_etcd_return(const ReturnFacts& facts, Duration waited) {
 }
 
 EtcdMove choose_etcd_move(const std::vector<EtcdPeerView>& members, size_t self, Duration unchanged_for) {
-  if (!counts(members, self, self, unchanged_for)) return EtcdMove::kWait;
-  std::vector<EtcdPeerView> counted;
-  size_t place = 0;
-  for (size_t other = 0; other < members.size(); ++other) {
-    if (other == self) place = counted.size();
-    if (counts(members, self, other, unchanged_for)) counted.push_back(members[other]);
+  const EtcdPeerView& own = members[self];
+  if (own.is_voter) {
+    const Lineup voters(members, self, 0);
+    const EtcdMove move = choose_among(voters.members, voters.self, unchanged_for);
+    if (move != EtcdMove::kResume) return move;
+  } else if (own.log.empty() || unchanged_for < kWaitForSilent ||
+             std::ranges::count(members, State::kRunning, &EtcdPeerView::state) == 0) {
+    return EtcdMove::kWait;  // It starts only for a quorum that the voters have failed to make.
   }
-  return choose_among(counted, place, unchanged_for);
+  const auto unsure = std::ranges::count(members, false, &EtcdPeerView::is_voter) - (own.is_voter ? 0 : 1);
+  bool is_safe = !own.has_unlisted_member;
+  for (uint32_t chosen = 0; is_safe && chosen < (1U << unsure); ++chosen) {
+    const Lineup lineup(members, self, chosen);
+    is_safe = lineup.members.size() % 2 == 0 ||
+              choose_among(lineup.members, lineup.self, unchanged_for) == EtcdMove::kResume;
+  }
+  if (is_safe) return EtcdMove::kResume;
+  return unchanged_for < kWaitForSilent ? EtcdMove::kWait : EtcdMove::kWaitForOperator;
 }
 
 }  // namespace varve

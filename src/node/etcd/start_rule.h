@@ -11,11 +11,10 @@
 // and the stalest of them never starts before the barrier. models/etcd_start.pml checks both rules.
 //
 // The one that stays out must have a vote. Varve's list cannot change in one step with Raft's, so it names as
-// voters only those that Raft surely has. One that is invited or leaving counts only on the word of the
-// voters that run.
+// voters only those that Raft surely has. Raft may have any of those that are invited or leaving, so a start
+// must be safe with each choice of them. An even number always is: any two of their majorities share two.
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "base/util/time.h"
@@ -43,7 +42,8 @@ struct EtcdPeerView {
   bool seen_empty = false;    // It has said that its disk is empty, since we began to wait.
   bool seen_waiting = false;  // At any time since then.
   bool is_voter = true;       // Otherwise it is invited or leaving.
-  std::set<size_t> in_raft;   // While it is running: the members that it counts, by their place in the list.
+  bool has_unlisted_member =
+      false;  // Only of ourselves: the log has added one, and the list is too old for it.
   bool operator==(const EtcdPeerView&) const = default;
 };
 

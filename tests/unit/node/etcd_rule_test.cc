@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "node/etcd/release.h"
 #include "node/etcd/start_rule.h"
 
 namespace varve {
@@ -49,21 +50,45 @@ EtcdPeerView unsure(EtcdPeerView member) {
   return member;
 }
 
-const EtcdPeerView kCountsThree{.state = State::kRunning, .in_raft = {0, 1, 2}};
-const EtcdPeerView kCountsFour{.state = State::kRunning, .in_raft = {0, 1, 2, 3}};
-
 TEST(EtcdRule, AMemberThatRaftMayLackIsNeverTheOneThatStaysOut) {
   EXPECT_EQ(moves({kSilent, waiting(2, 11), waiting(2, 10), unsure(kEmpty)}, 6s), "-ROW");
-  EXPECT_EQ(moves({kSilent, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
-  EXPECT_EQ(moves({kCountsThree, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
-  EXPECT_EQ(moves({kCountsFour, waiting(2, 11), waiting(2, 10), unsure(kEmpty)}, 6s), "-ROW");
+  EXPECT_EQ(moves({kSilent, kRunning, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
+  EXPECT_EQ(moves({kRunning, kRunning, waiting(2, 10), unsure(kEmpty)}, 6s), "--OW");
+  EXPECT_EQ(moves({kRunning, waiting(2, 11), waiting(2, 10), unsure(kEmpty)}, 6s), "-ROW");
 }
 
-TEST(EtcdRule, AMemberThatTheRunningOnesCountHelpsToMakeTheirQuorum) {
-  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(kEmpty)}), "--WW");
-  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(kEmpty)}, 6s), "--RW");
-  EXPECT_EQ(moves({kCountsFour, kCountsFour, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--OR");
-  EXPECT_EQ(moves({kCountsThree, kCountsFour, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--OW");
+TEST(EtcdRule, AMemberThatRaftMayHaveHelpsToMakeAQuorumWhileAVoterStaysOut) {
+  EXPECT_EQ(moves({kRunning, kRunning, waiting(2, 10), unsure(waiting(2, 11))}), "--WW");
+  EXPECT_EQ(moves({kRunning, kRunning, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--OR");
+  EXPECT_EQ(moves({kRunning, kRunning, waiting(2, 10), unsure(waiting(2, 9))}, 6s), "--OR");
+  EXPECT_EQ(moves({kSilent, kSilent, waiting(2, 10), unsure(waiting(2, 11))}, 6s), "--WW");
+}
+
+// The third may have made a commit with one of the two, whose disk is old.
+TEST(EtcdRule, TwoVotersDoNotStartWithoutAThirdThatRaftMayHave) {
+  EXPECT_EQ(moves({waiting(2, 11), waiting(2, 10)}), "RR");
+  EXPECT_EQ(moves({waiting(2, 11), waiting(2, 10), unsure(kSilent)}, 6s), "RO-");
+  EXPECT_EQ(moves({waiting(2, 11), waiting(2, 10), unsure(waiting(2, 12))}), "RWW");
+  EXPECT_EQ(moves({kRunning, waiting(2, 10), unsure(waiting(2, 12))}, 6s), "-OR");
+  EXPECT_EQ(moves({waiting(2, 11), waiting(2, 10), unsure(kEmpty)}), "RRW");
+  EtcdPeerView with_old_list = waiting(2, 11);
+  with_old_list.has_unlisted_member = true;
+  EXPECT_EQ(moves({with_old_list, waiting(2, 10)}, 6s), "OR");
+}
+
+TEST(EtcdRule, InvitationsThatNobodyTookUpCostThreeVotersNoOperator) {
+  const EtcdPeerView same = waiting(2, 10);
+  EXPECT_EQ(moves({same, same, same, unsure(kSilent)}), "RRW-");
+  EXPECT_EQ(moves({same, same, same, unsure(kSilent), unsure(kSilent), unsure(kSilent)}, 6s), "RRO---");
+}
+
+TEST(EtcdRelease, MayBeTheClustersOrTheNextUnlessItCorruptsData) {
+  const auto fits = [](const std::string& installed, const std::string& of_cluster) {
+    return objection_to_release("etcd Version: " + installed + "\nGo Version: go1.23.4", of_cluster).empty();
+  };
+  EXPECT_TRUE(fits("3.4.23", "3.4.0") && fits("3.5.6", "3.4.0") && fits("3.7.1", "") && fits("odd", "3.4.0"));
+  EXPECT_FALSE(fits("3.4.23", "3.5.0") || fits("3.6.4", "3.4.0") || fits("3.5.5", "3.5.0") ||
+               fits("3.5.0", ""));
 }
 
 TEST(EtcdRule, OfFiveMembersTheThreeFreshestStart) {
