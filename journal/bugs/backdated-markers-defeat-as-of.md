@@ -30,3 +30,11 @@ A marker's word is no longer taken. A reader that asks for a hidden key gets the
 Whoever also has the encryption key, on a store that lets them choose dates, can write a catalogue that no reader can tell from Varve's. A node has every secret that a signature could rest on, and such a store attests no order. `KnownIssue.BackdatedMarkersDefeatAsOf` shows it.
 
 An object that is both unlisted and hidden cannot be locked, since nothing gives its version's id. The pass then fails, and says what to delete.
+
+## Why no design could mend the rest
+
+**A forged catalogue.** The encryption key and the store's keys are the recovery kit, and the kit must be enough to go on after a site is lost: to adopt the bucket, and to commit to it. It lies in a safe, so it cannot change with time. In one history a site is lost at noon, and its operator adopts the bucket at one, and ships some data. In the other, a thief with the kit runs the same programs a week later, on a store that lets them date each version at one. The buckets are equal, and `--as-of` two o'clock must give that data in the first. Only a date that the writer cannot choose parts them, and this store has none.
+
+Keys that evolve and are erased, so that a stolen one cannot sign for the past, were weighed. They would stop a thief who has only a running node's memory. But a node must return on an empty disk, and after the loss of etcd, from its config alone, so whoever has that config has a key for any time.
+
+**An object that is unlisted and hidden.** S3 locks a version only by its id, or as the one that its key shows. A listing gives ids, and this store leaves the key out. A read gives the marker's. Varve could keep each id from its upload, but the reader after an attack has only the bucket, and would find neither that record nor the version. Nothing is lost in silence: the pass fails, `status` says so, and it names the object to delete, after which the store lists the key again.

@@ -32,3 +32,19 @@ In the case, the other nodes are down from before the change. Every disk that re
 ## Tests
 
 `test_a_node_misses_the_change_of_one_that_is_gone_and_status_says_so`. `tests/known_issues/loss/etcd-override-is-unchecked-without-the-node.py` shows what is left.
+
+## Why no design could mend the rest
+
+Take three members, A, B and C. C is down, as the fault model allows, and so are all nodes but the one on A's machine. Then the power fails, and A's machine never returns.
+
+| | First history | Second history |
+| --- | --- | --- |
+| 1 | A copy of B's disk is taken | The same |
+| 2 | Nothing happens | The node makes a change, which A and B confirm |
+| 3 | B returns on its own disk | B returns on the copy |
+
+B, C and the other nodes are byte for byte alike in both. Writing the change to the bucket too would not part them: the store may be down, and a failover must go on without it. Nor would waiting for more nodes or members, since each is down in a way that a change must outlast.
+
+So the change is on no disk, and no design brings it back. All that is left to choose is whether to go on, alike in both histories. The first is only a power cut and one dead machine. Varve stops in both, says that the missing member may have the last changes, and goes on only when the operator states that no disk was put back. Refusing for good would lead to [losing etcd](../../docs/operate.md#losing-etcd), which lacks the same change, and all pins and revocations besides.
+
+A node that has seen the change, but is still down, is the same: nobody can tell it from one that is gone. When it returns, it stops the cluster. A node that saw the change in its last second has no mark of it. Noting each change before using it would make that second shorter, but not help in the histories above.

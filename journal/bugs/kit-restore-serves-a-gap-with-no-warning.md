@@ -33,3 +33,11 @@ While another host of the group writes on, that refusal would keep saved writes 
 
 It was worked through, and not built. `wait --shipped` must [name a time that the kit restores](wait-shipped-names-a-refused-time.md), and a bookmark that is made before it must restore too. A script that stops its splitters, makes a bookmark and waits would pass, and its bookmark would be refused once the site is gone.
 So would every scheduled bookmark of a machine that is switched off, in every disaster. The bug needs another program's write, a start in an outage of the store, and the loss of the site in that same outage. What it serves has every acknowledged write.
+
+## Why no design could mend the rest
+
+The two runs above leave the same bucket, so a reader with the kit serves the bookmark in both, or refuses it in both. The second model chose refusing. But the run without the other program has no fault but the loss of the site. Its bookmark was confirmed as shipped, has every saved write, and equals the disk. Promise 2 says that it restores, and a sound moment may not be refused.
+
+Refusing would not end the kind either. Let the splitter run, and let another machine write its shared disk. Nothing on the host hears of that until a comparison reads the range. A bookmark is shipped, the store goes down, the comparison finds the write, and the site is lost. That bucket equals the one of a run in which nobody wrote, with a splitter that was watching all along. To refuse it, the kit would have to refuse every moment after the last whole comparison that was shipped, which in every disaster is the very moment that is wanted.
+
+What is served in either case is exactly the saved writes before that moment. It lacks only bytes that never passed through Varve, and the only record of those was lost with the site.

@@ -30,3 +30,9 @@ A base that rots between two verdicts, or that finds no turn: 32 are verified at
 ## Tests and cost
 
 `RottenBase.*`, and the case. `KnownIssue.NewWritesLeanOnABaseThatRotsAfterItsVerdict` shows what is left. Two requests for each base and two for each commit that has a new one, and up to three more round trips in that commit.
+
+## Why no design could mend the rest
+
+A write that is stored as a difference, or as a match, has its base in one copy, in the store. That is what deduplication is. Take any design, and its last read of that base before the journals release the write. In one history the base rots just after that read, and in the other never. Every answer is the same in both, so both release the write, and in the first no copy of it is left.
+
+Reading more often only moves that last read. It does not move the harm, since a base that rots a minute after the release spoils the same write. Even verifying every base for every commit spares only the writes that come between the rot and its discovery, and all earlier ones on that base are lost alike. So this is the limit "The store destroys an object that no node still has". The six hours say how soon it is found, and only a second copy, such as a mirror, outlasts it.
