@@ -1,6 +1,6 @@
 # A mirror neither scrubbed nor locked
 
-Found by a model tester, in the manual, which admitted it. **State:** fixed in part.
+Found by a model tester, in the manual, which admitted it. **State:** fixed.
 
 ## How it showed
 
@@ -34,6 +34,20 @@ Three holes were mended later.
 
 `Mirror.MendsRotInItsOwnPacksOrFailsUntilItCan`, `Mirror.RenewsItsLocksIfItStartsWhileTheFirstBucketIsDown`, `Mirror.CopiesButFailsWhileItsKeysMayNotLearnOfALock`, `test_a_mirror_renews_its_own_locks_and_frees_its_garbage`, and the case. Three more fields in the mirror's note, and one more note for each audit and pass.
 
-## What is left
+## The late deletion
 
-A deletion that lands very late can hit a pack that has come to be needed and was copied again. The next audit copies it once more, if the first bucket still has it. A pack has one key, so nothing else can keep such a request off it. `KnownIssue.ALateDeletionHitsAPackThatAMirrorHasCopiedAgain` shows it.
+A deletion that landed very late could hit an object that had come to be needed, and was copied again. A cluster never uses a deleted key again, but a mirror must: after an adoption of the past, or when new writes match a pack that only the first bucket has kept.
+
+| Option | |
+| --- | --- |
+| Copy it under another key | A pack has eight, but a timeline object has one. Every reader, and the collector of a cluster that adopts the mirror, would have to look for more |
+| Never use it again, and ask for a new prefix | It needs no bound on lateness. But an ordinary match with an old pack would stop the mirror for good |
+| Copy at once, and look again later | The first bucket may be gone by then |
+| Delete on a condition | The copy has the same ETag |
+| **Wait until the request's signature has expired** | Built, in `node/mirror/quarantine.cc`, around every call to the mirror's bucket |
+
+The keys go into the mirror's note before they are deleted. For 40 minutes an upload of one waits, and so does a read that still finds it. That is 15 minutes of a signature's life, 15 by which our clock may lead the store's, and the retries. A `--delete-after` below 40 minutes shortens the wait to itself.
+
+This rests on the store: one that carries out a deletion after its signature has expired is destroying an object unasked. The next audit then copies it again, as after any such loss.
+
+`Mirror.ALateDeletionMissesAnObjectThatIsNeededAgain` repeats each deletion after 30 minutes, across a restart. The cost is one note for each 1,000 deletions, and a rare lag of up to 40 minutes.

@@ -95,8 +95,9 @@ Duration audit_period(const MirrorNote& note) {
 Service::Service(Bucket from, Bucket to, Options options)
     : source_(std::make_unique<ReadOnly>(from.store)),
       options_(std::move(options)),
-      route_{{*source_, from.key}, to},
-      claim_(route_.from, to) {}
+      claim_({*source_, from.key}, to),
+      target_(to.store, claim_),
+      route_{{*source_, from.key}, {target_, to.key}} {}
 
 Task<> Service::take() {
   if (is_taken_) co_return;

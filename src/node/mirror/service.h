@@ -8,6 +8,7 @@
 #include "node/mirror/claim.h"
 #include "node/mirror/copier.h"
 #include "node/mirror/locks.h"
+#include "node/mirror/quarantine.h"
 
 namespace varve::mirror {
 
@@ -80,8 +81,9 @@ class Service {
 
   std::unique_ptr<ObjectStore> source_;
   Options options_;
-  Route route_;
   Claim claim_;
+  Quarantine target_;
+  Route route_;
   Locks locks_{options_.versions, route_, claim_};
   bool is_taken_ = false;
   std::map<std::string, Group> groups_;

@@ -4,24 +4,16 @@
 
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
+#include "node/mirror/object_kinds.h"
 #include "stored/catalogue/writer_id.h"
 
 namespace varve::mirror {
 namespace {
 
-// The kinds before these are the versions of packs.
-constexpr uint32_t kTimeline = kMaxPackVersion + 1;
-constexpr uint32_t kHollowNote = kTimeline + 1;
-constexpr uint32_t kKinds = kHollowNote + 1;
 constexpr size_t kKeysInDelete = 1000;
 constexpr size_t kPacksAtOnce = 8;
 
 using Holdings = std::array<ObjectSet, kKinds>;
-
-std::string key_of(PackId id, uint32_t kind) {
-  if (kind == kTimeline) return timeline_key(id);
-  return kind == kHollowNote ? hollow_note_key(id) : pack_key(id, kind);
-}
 
 Task<Holdings> list_holdings(Bucket bucket) {
   Holdings holdings;
@@ -30,11 +22,7 @@ Task<Holdings> list_holdings(Bucket bucket) {
     const std::string_view folder = folders.at(part % folders.size());
     for (const ListedObject& object :
          co_await bucket.store.list(fmt::format("{}{:x}", folder, part / folders.size()))) {
-      const auto named = parse_stored_pack(std::string(kPackPrefix) + object.key.substr(folder.size()));
-      if (!named) continue;
-      for (const uint32_t kind : {named->version, kTimeline, kHollowNote}) {
-        if (object.key == key_of(named->id, kind)) holdings.at(kind).add(named->id);
-      }
+      if (const auto named = parse_object_key(object.key)) holdings.at(named->kind).add(named->id);
     }
   });
   for (ObjectSet& ids : holdings) {
@@ -114,20 +102,19 @@ Task<bool> can_do_without(Bucket bucket, const ObjectSet& packs, const Holdings&
   co_return false;
 }
 
-Task<uint64_t> remove(Route& route, Claim& claim, ObjectSet ids, uint32_t kind, const Holdings& holdings) {
+Task<uint64_t> remove(Route& route, ObjectSet ids, uint32_t kind, const Holdings& holdings) {
   ObjectSet replaced;
   co_await for_each_object(ObjectSet(ids) &= route.wanted, kPacksAtOnce, [&](PackId pack) -> Task<> {
     if (co_await has_sound_version_above(route.to, pack, kind, holdings)) replaced.add(pack);
   });
   const auto alone = co_await route.deleting.acquire();
-  co_await claim.confirm();
   ids -= route.wanted;
   ids += replaced -= route.refilled;
   std::vector<std::string> keys;
   for (const uint64_t writer : ids.writers()) {
     for (const PackId id : ids.of_writer(writer)) keys.push_back(key_of(id, kind));
   }
-  if (!keys.empty()) co_await route.to.store.remove(keys);
+  if (!keys.empty()) co_await route.to.store.remove(keys);  // The quarantine confirms the claim.
   co_return keys.size();
 }
 
@@ -203,7 +190,7 @@ Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Tim
         continue;
       }
       for (ObjectSet& some : ids.split(kKeysInDelete))
-        deleted += co_await remove(route, claim, std::move(some), kind, holdings);
+        deleted += co_await remove(route, std::move(some), kind, holdings);
     }
     if (left > 0) waiting.push_back(std::move(batch));
   }
