@@ -171,3 +171,4 @@ Its proxy takes every `POST` for a batch deletion, and answers with a `DeleteRes
 | **Upload plainly if the store refuses the call as unknown, or answers with another call's whole result** | Built. A throttle, a proxy's page and half an answer are still retried |
 
 Such a store makes up nothing that a request could name, so by the table above no design tells its replayed disk from a copy of the bucket. The count of history still guards it, as it did before.
+0.6.0 [made them a requirement again](bugs/store-without-multipart-ships-to-the-wrong-disk.md#the-second-fix), with a probe before the upgrade's switch.

@@ -189,16 +189,15 @@ TEST_F(S3QuirksTest, DeletesKeyByKeyWhereBatchesAreUnknown) {
   });
 }
 
-TEST_F(S3QuirksTest, PutsOnceByAPlainUploadOnlyWhereMultipartOnesAreUnknown) {
+TEST_F(S3QuirksTest, NeverPutsOnceByAPlainUpload) {
   run([&](S3Store& store) -> Task<> {
     const std::vector<Answer> unknown = {error(501, "NotImplemented"), error(405, "MethodNotAllowed"),
                                          answer(200, "<DeleteResult/>")};
     for (const Answer& first : unknown) {
-      script({first, answer(200, "")});
-      co_await store.put_once("k", Bytes(std::string("stamp")));
+      script({first, first, answer(200, "")});
+      EXPECT_FALSE(co_await store.can_put_once());
+      EXPECT_EQ(co_await failure_of(store.put_once("k", Bytes(std::string("stamp")))), ErrorCode::kFailed);
       EXPECT_EQ(requests().size(), 2);
-      EXPECT_EQ(requests().back().target, "/b/k");
-      EXPECT_EQ(requests().back().body, "stamp");
     }
     script({error(503, "SlowDown"), answer(200, "<html/>"), answer(200, "<InitiateMultipartUploadResult>"),
             error(403, "AccessDenied")});
@@ -207,21 +206,17 @@ TEST_F(S3QuirksTest, PutsOnceByAPlainUploadOnlyWhereMultipartOnesAreUnknown) {
   });
 }
 
-TEST_F(S3QuirksTest, APlainUploadOfAStampHasExpiredWhenItReturnsUnlessTheStoreRefusesThat) {
+TEST_F(S3QuirksTest, AnOutageDoesNotMakeAStoreUnfitAndAFitOneIsAskedOnce) {
+  options_.patience = 0s;
   run([&](S3Store& store) -> Task<> {
-    const auto age_of_last = [&] {
-      std::tm parts{};
-      strptime(requests().back().get_header_value("x-amz-date").c_str(), "%Y%m%dT%H%M%SZ", &parts);
-      return runtime().wall_time() - std::chrono::system_clock::from_time_t(timegm(&parts));
-    };
-    const Answer unknown = error(501, "NotImplemented");
-    script({unknown, answer(200, "")});
-    co_await store.put_once("k", Bytes(std::string("stamp")));
-    EXPECT_GT(age_of_last(), 15min);
-    script({unknown, error(403, "RequestTimeTooSkewed"), error(403, "AccessDenied"), answer(200, "")});
-    co_await store.put_once("k", Bytes(std::string("stamp")));
-    EXPECT_EQ(requests().back().body, "stamp");
-    EXPECT_LT(age_of_last(), 10min);
+    script({error(503, "SlowDown")});
+    EXPECT_EQ(co_await failure_of(store.can_put_once()), ErrorCode::kUnavailable);
+    script(
+        {answer(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"),
+         error(403, "AccessDenied")});
+    for (int twice = 0; twice < 2; ++twice) EXPECT_TRUE(co_await store.can_put_once());
+    EXPECT_EQ(requests().size(), 2);
+    EXPECT_EQ(requests().back().method, "DELETE");
   });
 }
 

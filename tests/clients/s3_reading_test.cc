@@ -29,6 +29,16 @@ TEST_F(S3QuirksTest, AnyLastingFailureOfOneObjectIsDamageButNotOneOfAll) {
   }
 }
 
+TEST_F(S3QuirksTest, ADenialIsNoDamageWhileTheKeysHaveReadNothing) {
+  run([&](S3Store& store) -> Task<> {
+    std::deque<Answer> answers;
+    for (int round = 0; round < 20; ++round)
+      answers.insert(answers.end(), {error(403, "AccessDenied"), error(404, "NoSuchKey")});
+    script(answers);
+    EXPECT_EQ(co_await failure_of(store.get("k", kData)), ErrorCode::kDenied);
+  });
+}
+
 TEST_F(S3QuirksTest, ABucketThatWasThereIsOnlyAway) {
   run([&](S3Store& store) -> Task<> {
     script({error(404, "NoSuchBucket")});

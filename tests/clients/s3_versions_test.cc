@@ -104,8 +104,25 @@ TEST_F(S3QuirksTest, ALockRuleThatMayNotBeReadIsUnknownIfTheBucketKeepsVersions)
     script({error(403, "AccessDenied"), answer(200, ""), deleted});
     EXPECT_EQ(co_await store.lock_rule(), std::nullopt);
     const Answer stored = answer(200, "", {{"x-amz-version-id", "v"}});
-    script({error(403, "AccessDenied"), stored, deleted, stored, answer(200, ""), deleted});
+    script({error(403, "AccessDenied"), stored, stored, stored, deleted, stored, answer(200, ""), deleted});
     EXPECT_EQ(co_await failure_of(store.lock_rule()), ErrorCode::kDenied);
+  });
+}
+
+TEST_F(S3QuirksTest, AnIdForEachUploadIsNoProofOfVersions) {
+  run([&](S3Store& store) -> Task<> {
+    const Answer stored = answer(200, "", {{"x-amz-version-id", "v"}});
+    for (const Answer& by_id : {answer(200, "later"), error(501, "NotImplemented")}) {
+      script({error(403, "AccessDenied"), stored, stored, by_id, answer(200, "<DeleteResult/>")});
+      EXPECT_EQ(co_await store.lock_rule(), std::nullopt);
+    }
+  });
+}
+
+TEST_F(S3QuirksTest, KnowsGooglesWordForABucketWithoutLocks) {
+  run([&](S3Store& store) -> Task<> {
+    script({error(404, "ObjectLockConfigurationNotFound")});
+    EXPECT_EQ(co_await store.lock_rule(), std::nullopt);
   });
 }
 
@@ -160,10 +177,10 @@ TEST_F(S3QuirksTest, ALockRuleThatMayNotBeReadIsLearntFromANewObject) {
         answer(200, "",
                {{"x-amz-object-lock-mode", "GOVERNANCE"},
                 {"x-amz-object-lock-retain-until-date", format_time(store.time() + 14 * 24h)}});
-    script(
-        {error(403, "AccessDenied"), stored, deleted, stored, locked, deleted, error(403, "AccessDenied")});
+    script({error(403, "AccessDenied"), stored, stored, stored, deleted, stored, locked, deleted,
+            error(403, "AccessDenied")});
     for (int twice = 0; twice < 2; ++twice) EXPECT_EQ(co_await store.lock_rule(), (LockRule{14 * 24h, true}));
-    EXPECT_EQ(requests().size(), 7U) << "the second call should leave no other locked object";
+    EXPECT_EQ(requests().size(), 9U) << "the second call should leave no other locked object";
   });
 }
 

@@ -29,9 +29,8 @@ class ForwardingStore : public ObjectStore {
   Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override {
     return store_.verify_in_place(std::move(keys));
   }
-  Task<std::vector<std::string>> harmful_lifecycle_rules() override {
-    return store_.harmful_lifecycle_rules();
-  }
+  Task<bool> can_put_once() override { return store_.can_put_once(); }
+  Task<LifecycleRules> lifecycle_rules() override { return store_.lifecycle_rules(); }
 
  private:
   ObjectStore& store_;

@@ -31,6 +31,11 @@ struct StoreDate {
   Instant at;
 };
 
+struct LifecycleRules {
+  std::vector<std::string> harmful;  // In words: those that would, or might, expire or archive objects.
+  bool are_withheld = false;         // The keys may not read them, so there may be more.
+};
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -42,6 +47,9 @@ class ObjectStore {
   virtual Task<> put_once(std::string key, Bytes content) {
     return put(std::move(key), {std::move(content)}, Urgency::kMetadata);
   }
+
+  // False only if the store says that it lacks what put_once() needs. See fit_store.h.
+  virtual Task<bool> can_put_once() { co_return true; }
 
   // Each returns nothing only if the store says that the key is absent. A part is cut at the object's end.
   virtual Task<std::optional<Bytes>> get(std::string key, Urgency urgency) = 0;
@@ -58,8 +66,7 @@ class ObjectStore {
   // were uploaded. That says nothing of the others, since not every store can do it.
   virtual Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> /*keys*/) { co_return {}; }
 
-  // The bucket's lifecycle rules that would expire or archive objects, in words. None if it does not say.
-  virtual Task<std::vector<std::string>> harmful_lifecycle_rules() { co_return {}; }
+  virtual Task<LifecycleRules> lifecycle_rules() { co_return {}; }
 
   // Of the last prompt answer that had one. It asks nothing.
   virtual std::optional<StoreDate> last_date() const { return std::nullopt; }

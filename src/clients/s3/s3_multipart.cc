@@ -5,6 +5,7 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/units.h"
+#include "clients/s3/fit_store.h"
 #include "clients/s3/s3_session.h"
 #include "clients/s3/s3_xml.h"
 #include "clients/s3/signature.h"
@@ -70,52 +71,40 @@ Bytes list_of_one_part(const std::string& etag) {
 
 }  // namespace
 
-// The store's date is known to half a second, and a signature's is rounded down.
-Task<bool> S3Store::Session::put_expiring(std::string key, Bytes content) {
-  for (const Duration life : {3s, 15s}) {
-    const Instant ends = now() + life;
-    bool is_stored = false;
-    try {
-      co_await call(
-          {.method = "PUT",
-           .key = key,
-           .body = {content},
-           .expected_errors = {"RequestTimeTooSkewed"},
-           .is_new_version = true,
-           .expires = (last_date_ ? last_date_->time + (now() - last_date_->at) : time()) + life,
-           .answer = S3Call::Answer::kStored,
-           .accept = [&](const HttpResponse&, const std::string& error) { is_stored = error.empty(); }});
-    } catch (const Error& error) {
-      if (error.code() == ErrorCode::kUnavailable) throw;
-    }
-    if (!is_stored) continue;
-    co_await sleep_until(ends + 1s);
-    co_return true;
-  }
-  co_return false;
-}
-
-// The store draws the upload's id, and the request that makes the object names it. Another disk does not know
-// that id, and draws a new one if it is given the first request too. A store that has no such uploads draws
-// nothing. It gets a plain one that expires within seconds, and so cannot be delivered again either.
-Task<> S3Store::put_once(std::string key, Bytes content) {
-  const std::string full_key = session_->prefix() + key;
+// Its id, or nothing if the store has no such uploads.
+Task<std::optional<std::string>> S3Store::begin_upload(std::string full_key) {
   std::string id;
-  S3Call creation = creation_of_upload(full_key, id);
+  S3Call creation = creation_of_upload(std::move(full_key), id);
   creation.is_new_version = true;
   creation.expected_errors = {"NotImplemented", "MethodNotAllowed"};
   creation.accept = [take_id = creation.accept](const HttpResponse& response, const std::string& refusal) {
     if (refusal.empty() && !is_result_of_another_call(response)) take_id(response, refusal);
   };
   co_await session_->call(std::move(creation));
-  if (id.empty()) {
-    if (co_await session_->put_expiring(full_key, content)) co_return;
-    spdlog::warn(
-        "the store has no multipart uploads and takes no request that is about to expire, so a repeated "
-        "request could put {} in an empty bucket",
-        key);
-    co_return co_await ObjectStore::put_once(std::move(key), std::move(content));
+  if (id.empty()) co_return std::nullopt;
+  has_begun_upload_ = true;
+  co_return id;
+}
+
+// It leaves no object, and an upload that is not aborted has no part to be billed for.
+Task<bool> S3Store::can_put_once() {
+  if (has_begun_upload_) co_return true;
+  const std::string key = session_->prefix() + kScratchKey;
+  const std::optional<std::string> id = co_await begin_upload(key);
+  try {
+    if (id) co_await session_->call(abortion_of_upload(key, *id));
+  } catch (const Error& error) {
+    spdlog::debug("an empty upload is left: {}", error.what());
   }
+  co_return id.has_value();
+}
+
+// The store draws the upload's id, and the request that makes the object names it. Another disk does not know
+// that id, and draws a new one if it is given the first request too.
+Task<> S3Store::put_once(std::string key, Bytes content) {
+  const std::string full_key = session_->prefix() + key;
+  const std::string id = (co_await begin_upload(full_key)).value_or("");
+  if (id.empty()) throw_unfit_store();
 
   std::string etag;
   const Chain body = {std::move(content)};

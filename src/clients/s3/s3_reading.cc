@@ -26,9 +26,10 @@ bool S3Store::Session::was_refused(const std::string& key) const {
   return refused_.contains(key) && now() < refused_.at(key) + kRefusalIsRecalled;
 }
 
-// A store whose data is out of reach may still know which keys are absent.
-Task<bool> S3Store::Session::withholds_all_others(const S3Call& call) {
-  bool withholds = false;
+// A store whose data is out of reach may still know which keys are absent. Nothing if no other
+// object is known.
+Task<std::optional<bool>> S3Store::Session::sends_others(const S3Call& call) {
+  std::optional<bool> sends;
   for (const std::string& key : std::vector(witnesses_)) {
     if (key == call.key || was_refused(key)) continue;
     bool is_absent = false;
@@ -41,27 +42,31 @@ Task<bool> S3Store::Session::withholds_all_others(const S3Call& call) {
                         is_absent = !error.empty() || response.body.empty();
                       }};
     const bool has_failed = (co_await try_once(look)).has_value();
-    if (!has_failed && !is_absent) co_return false;
+    if (!has_failed && !is_absent) co_return true;
     if (is_absent) std::erase(witnesses_, key);
-    withholds = withholds || has_failed;
+    if (has_failed) sends = false;
   }
-  co_return withholds;
+  co_return sends;
 }
 
 // It asks in turn for a key beside the object, which a throttle would hit too, and for the object. Whatever
 // share of its calls a store fails, it alternates like that by chance less than once in 4^kRoundsOfProof.
 // Each round has another key, since a store may spread keys over parts of which one is down.
-Task<bool> S3Store::Session::is_refused_alone(const S3Call& call) {
+Task<bool> S3Store::Session::is_refused_alone(const S3Call& call, ErrorCode failure) {
   const Instant began = now();
+  std::optional<bool> are_others_sent;
   for (int round = 0; round < kRoundsOfProof; ++round) {
     const S3Call beside{.key = fmt::format("{}-{}-probe", call.key, round),
                         .urgency = call.urgency,
                         .expected_errors = {"NoSuchKey"},
                         .answer = S3Call::Answer::kObject};
     if (co_await try_once(beside)) co_return false;
-    if (round == 0 && co_await withholds_all_others(call)) co_return false;
+    if (!are_others_sent) are_others_sent = co_await sends_others(call);
+    if (are_others_sent == false) co_return false;
     if (!co_await try_once(call) || last_silence_ >= began) co_return false;
   }
+  // Keys that may not decrypt are denied every object that exists, and are told which are absent.
+  if (failure == ErrorCode::kDenied && !are_others_sent) co_return false;
   if (refused_.size() >= kMostRefusedKeys) refused_.clear();
   refused_[call.key] = now();
   co_return true;
@@ -73,7 +78,7 @@ Task<> S3Store::Session::read(S3Call call) {
   if (was_refused(call.key)) {
     failure = co_await try_once(call);
     if (!failure) co_return;
-    if (co_await is_refused_alone(call)) throw ObjectRefused(*failure);
+    if (co_await is_refused_alone(call, failure->code())) throw ObjectRefused(*failure);
   }
   const Instant began = now();
   try {
@@ -83,7 +88,8 @@ Task<> S3Store::Session::read(S3Call call) {
   } catch (const Error& error) {
     failure = error;
   }
-  if (last_silence_ < began && co_await is_refused_alone(call)) throw ObjectRefused(*failure);
+  if (last_silence_ < began && co_await is_refused_alone(call, failure->code()))
+    throw ObjectRefused(*failure);
   // The settings have worked, so it is the store that has changed. One without its disk has no bucket.
   if (failure->code() == ErrorCode::kFailed && has_met_bucket_)
     throw Error(ErrorCode::kUnavailable, "{}", failure->what());

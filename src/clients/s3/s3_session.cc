@@ -13,7 +13,6 @@
 namespace varve {
 namespace {
 
-constexpr Duration kSignatureLasts = 15min;
 constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
@@ -52,7 +51,9 @@ std::string advice_on(const S3Problem& problem, const HttpResponse& response, co
   if (problem.code == "InvalidRequest" && problem.message.find("Configuration") != std::string::npos)
     return "; store.lock needs a bucket that has Object Lock";
   if (problem.code == "NoSuchBucket") return "; check store.url, or create the bucket";
-  if (problem.code == "AccessDenied") return "; the key must be allowed to list the bucket, too";
+  if (problem.code == "AccessDenied")
+    return "; the key must be allowed to list the bucket, too, and with SSE-KMS kms:Decrypt and "
+           "kms:GenerateDataKey";
   if (problem.code == "InvalidObjectState")
     return "; the object is in an archive class: bring it back, and end the bucket's transition rules";
   if (!problem.endpoint.empty())
@@ -158,11 +159,10 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
   request.headers["host"] = host_;
   if (!keys.session_token.empty()) request.headers["x-amz-security-token"] = keys.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.
-  const Timestamp signed_at = call.expires ? *call.expires - kSignatureLasts : time();
+  const Timestamp signed_at = time();
   if (call.is_new_version && options_.lock > 0s) {
     request.headers["x-amz-object-lock-mode"] = lock_mode(false);
-    request.headers["x-amz-object-lock-retain-until-date"] =
-        lock_date(call.expires.value_or(signed_at) + options_.lock);
+    request.headers["x-amz-object-lock-retain-until-date"] = lock_date(signed_at + options_.lock);
   }
   sign(request.headers, call.method, path, query, {keys.access_key, keys.secret_key, options_.region},
        signed_at);

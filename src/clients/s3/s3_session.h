@@ -27,9 +27,6 @@ struct S3Call {
   std::vector<std::string> expected_errors;  // The error codes that count as answers.
   bool is_new_version = false;               // It gets the lock of S3Options.
 
-  // If set, it is signed so long ago that the store takes it only until then, by the store's clock.
-  std::optional<Timestamp> expires;
-
   Answer answer = Answer::kDocument;
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
   std::function<void(const HttpResponse&, const std::string& error)> accept;
@@ -52,9 +49,6 @@ class S3Store::Session {
   Task<> call(S3Call call);
   // As call(), for an object's content. Throws ObjectRefused for a failure that is that object's own.
   Task<> read(S3Call call);
-  // Stores an object by a request that has expired when this returns. False if the store takes no such
-  // request.
-  Task<bool> put_expiring(std::string key, Bytes content);
   // The store has sent bytes of this object, so it can later show whether the store sends any.
   void note_sent(const std::string& key);
 
@@ -75,8 +69,8 @@ class S3Store::Session {
  private:
   Task<std::optional<Error>> try_once(S3Call call);
   bool was_refused(const std::string& key) const;
-  Task<bool> withholds_all_others(const S3Call& call);
-  Task<bool> is_refused_alone(const S3Call& call);
+  Task<std::optional<bool>> sends_others(const S3Call& call);
+  Task<bool> is_refused_alone(const S3Call& call, ErrorCode failure);
   Task<HttpResponse> send(const S3Call& call, unsigned stalls);
   Task<HttpResponse> send_by_any_route(HttpRequest request);
   HttpRequest prepare(const S3Call& call, const StoreKeys& keys, unsigned stalls) const;

@@ -62,9 +62,10 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<> remove(std::vector<std::string> keys) override;
   Task<std::vector<ListedObject>> list(std::string prefix) override;
   Task<> put_once(std::string key, Bytes content) override;
+  Task<bool> can_put_once() override;
   // All that it returns were on one disk of the store.
   Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override;
-  Task<std::vector<std::string>> harmful_lifecycle_rules() override;
+  Task<LifecycleRules> lifecycle_rules() override;
   std::optional<StoreDate> last_date() const override;
 
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;
@@ -119,13 +120,16 @@ class S3Store : public ObjectStore, public VersionedStore {
 
   Task<> set_retention(VersionName version, Timestamp until, bool is_governance);
   Task<std::optional<LockRule>> lock_of_new_object();
+  Task<bool> outlives_overwriting(VersionName empty);
 
+  Task<std::optional<std::string>> begin_upload(std::string full_key);
   Task<> abort_left_uploads();
   Task<std::optional<uint64_t>> verify_by_copy(std::string key, std::string upload);
 
   std::unique_ptr<Session> session_;
   Instant verifies_from_ = Instant::min();  // Later, while the store is known to be unable to.
   bool copies_with_sha256_ = true;
+  bool has_begun_upload_ = false;
   Instant tidies_from_ = Instant::min();
   std::string expiration_;  // What the store said of the last upload, if a rule will expire it.
   uint64_t queued_bytes_ = 0;

@@ -100,8 +100,24 @@ Task<bool> S3Store::keeps_versions() {
                            .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
                              id = response.header("x-amz-version-id");
                            }});
+  const bool is_kept = !id.empty() && id != "null" && co_await outlives_overwriting({key, id});
   co_await remove(std::vector(1, key));
-  co_return !id.empty() && id != "null";
+  co_return is_kept;
+}
+
+// R2 gives each upload an id, but keeps no versions. Keys that may not read a version must go by its id.
+Task<bool> S3Store::outlives_overwriting(VersionName empty) {
+  co_await put(empty.key, {Bytes(std::string("later"))}, Urgency::kMetadata);
+  bool is_kept = false;
+  co_await session_->call(
+      {.key = session_->prefix() + empty.key,
+       .query = {{"versionId", empty.id}},
+       .expected_errors = {"AccessDenied", "NoSuchKey", "NoSuchVersion", "NotImplemented", "InvalidArgument"},
+       .answer = S3Call::Answer::kObject,
+       .accept = [&](const HttpResponse& response, const std::string& error) {
+         is_kept = error.empty() ? response.body.empty() : error == "AccessDenied";
+       }});
+  co_return is_kept;
 }
 
 Task<> S3Store::hide(std::vector<std::string> keys) {
@@ -149,10 +165,11 @@ Task<std::optional<LockRule>> S3Store::lock_rule() {
   if (session_->lock_period() > 0s) {
     rule = {session_->lock_period()};
   } else {
-    co_await session_->call({.query = {{"object-lock", ""}},
-                             .expected_errors = {"ObjectLockConfigurationNotFoundError", "NotImplemented",
-                                                 "AccessDenied", "InvalidRequest", "MethodNotAllowed"},
-                             .accept = accept});
+    co_await session_->call(
+        {.query = {{"object-lock", ""}},
+         .expected_errors = {"ObjectLockConfigurationNotFoundError", "ObjectLockConfigurationNotFound",
+                             "NotImplemented", "AccessDenied", "InvalidRequest", "MethodNotAllowed"},
+         .accept = accept});
   }
   // Only a bucket that keeps versions can have a lock.
   if (is_denied && !keeps_versions_) keeps_versions_ = co_await keeps_versions();

@@ -10,6 +10,7 @@
 
 #include "base/util/defer.h"
 #include "base/util/units.h"
+#include "clients/s3/fit_store.h"
 #include "node/access/credential_list.h"
 #include "node/admin/disk_room.h"
 #include "node/etcd/member_list.h"
@@ -160,8 +161,15 @@ Task<> Doctor::check_bucket(Bucket bucket, bool may_be_new) {
     throw Error(ErrorCode::kFailed, "the store does not read back what it has just acknowledged");
   co_await store.list("doctor/");
   note({kOk, "bucket", "it writes, reads, lists and deletes; a write took " + format_rough_duration(took)});
-  for (std::string& rule : co_await store.harmful_lifecycle_rules())
-    note({kProblem, "bucket", std::move(rule), std::string(text_of(Cause::kLifecycleRule).remedy)});
+  co_await attempt("bucket", "A cluster ships nothing to this store.", require_fit_store(store));
+  const LifecycleRules rules = co_await store.lifecycle_rules();
+  for (const std::string& rule : rules.harmful)
+    note({kProblem, "bucket", rule, std::string(text_of(Cause::kLifecycleRule).remedy)});
+  if (rules.are_withheld) {
+    note({kWarning, "bucket",
+          "the keys may not read its lifecycle rules, so one that deletes history may go unseen",
+          "Allow s3:GetLifecycleConfiguration, or check the rules yourself."});
+  }
   if (co_await read_label(bucket, 0)) {
     note({kOk, "bucket", "the encryption key opens it"});
   } else if (may_be_new) {

@@ -49,6 +49,7 @@ class StoreWatch : public ObjectStore, public StoreAccess {
   Task<> put_once(std::string key, Bytes content) override {
     return store_.put_once(std::move(key), std::move(content));
   }
+  Task<bool> can_put_once() override { return store_.can_put_once(); }
 
   StoreNews news() const;
   Contact contact() const override;

@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "clients/net/protocol_version.h"
+#include "clients/s3/fit_store.h"
 #include "node/access/audit_log.h"
 #include "node/access/credential_list.h"
 #include "node/admin/membership.h"
@@ -44,9 +45,10 @@ Task<Census> ask_protocols(Network& network, std::vector<NodeInfo> nodes) {
 
 class Desk {
  public:
-  Desk(Kv& kv, Network& network, NodeInfo self)
+  Desk(Kv& kv, Network& network, ObjectStore& store, NodeInfo self)
       : kv_(kv),
         network_(network),
+        store_(store),
         self_(std::move(self)),
         rpc_(network),
         directory_(kv),
@@ -143,6 +145,7 @@ class Desk {
       co_await finish_upgrade(kv_);
       co_return co_await describe();
     }
+    co_await require_fit_store(store_);  // Afterwards there is no way back to a release that ships to it.
     while (co_await hold_gap_groups(kv_)) co_await sleep_for(kTimeToHearPolicy);
     UpgradeSurvey found = co_await survey(request.without);
     if (found.report.is_switched || found.report.steps_left() > 0) co_return found.report;
@@ -245,6 +248,7 @@ class Desk {
 
   Kv& kv_;
   Network& network_;
+  ObjectStore& store_;
   const NodeInfo self_;
   RpcClient rpc_;
   Directory directory_;
@@ -272,7 +276,7 @@ Task<bool> does_another_node_wait(Kv& kv, Network& network, NodeName self) {
   co_return !census.waiting.empty() && !(co_await load_protocol(kv)).is_switched();
 }
 
-Task<> wait_for_upgrade(Kv& kv, Network& network, NodeInfo self, Address listen,
+Task<> wait_for_upgrade(Kv& kv, Network& network, ObjectStore& store, NodeInfo self, Address listen,
                         std::function<void()> on_waiting) {
   bool must_wait = false;
   co_await insist_on_etcd([&]() -> Task<bool> {
@@ -284,7 +288,7 @@ Task<> wait_for_upgrade(Kv& kv, Network& network, NodeInfo self, Address listen,
   });
   if (!must_wait) co_return;
   spdlog::info("the cluster runs an older release, so {} waits for `varve upgrade`", self.name);
-  co_await Desk(kv, network, std::move(self)).run(std::move(listen), std::move(on_waiting));
+  co_await Desk(kv, network, store, std::move(self)).run(std::move(listen), std::move(on_waiting));
 }
 
 }  // namespace varve

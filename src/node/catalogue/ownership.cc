@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "clients/s3/fit_store.h"
 #include "node/catalogue/continuity.h"
 #include "node/catalogue/foreign_history.h"
 #include "node/catalogue/stored_bookmarks.h"
@@ -208,6 +209,7 @@ Task<Owner> confirm_owner(Kv& kv, const Bucket& bucket) {
     const auto trouble = trouble_of(next);
     if (trouble && !trouble_of(owner)) next.refused_since = runtime().wall_time();
     if (!trouble) {
+      co_await refuse_unfit_store(bucket.store);  // Its stamps may be an earlier release's.
       next.labelled = true;
       next.stamps = co_await mend_signs(kv, bucket, owner, signs);
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "clients/s3/fit_store.h"
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/foreign_history.h"
 #include "node/catalogue/ownership.h"
@@ -204,6 +205,7 @@ Task<AdoptReport> try_adopting(const Collector::Parts& parts, const AdoptRequest
   Kv& kv = parts.kv;
   const Bucket bucket = parts.bucket;
   doing = "reading the bucket";
+  co_await refuse_unfit_store(bucket.store);
   auto owner = co_await load_owner(kv);
   const std::optional<Timestamp> as_of = time_to_adopt(parts, request, owner.value);
   if (!as_of) {

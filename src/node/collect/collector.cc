@@ -133,7 +133,7 @@ class NodeCollector : public Collector {
     tasks_.spawn(repeat("asking the upkeep node again", 1s, [this] { return withdraw_upkeep_trouble(); }));
     tasks_.spawn(repeat("dropping stale pins", kPinLifetime / 5, [this] { return pins_.reap(); }));
     tasks_.spawn(repeat("reading the bucket's lifecycle rules", kAskForRulesEvery, [this]() -> Task<> {
-      lifecycle_rules_ = co_await parts_.bucket.store.harmful_lifecycle_rules();
+      lifecycle_rules_ = (co_await parts_.bucket.store.lifecycle_rules()).harmful;
     }));
     if (parts_.options.versions != nullptr)
       locker_.emplace(routine_, *parts_.options.versions, std::bind_front(&NodeCollector::in_turn, this));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "clients/s3/fit_store.h"
 #include "node/catalogue/stamps.h"
 #include "node/collect/roll_call.h"
 #include "stored/catalogue/envelope.h"
@@ -44,6 +45,7 @@ Task<> Claim::take() {
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFenced || note_.owners.empty()) throw;
   }
+  co_await require_fit_store(to_.store);  // No cluster could ever use it.
   if (note_.keeper != 0 && note_.keeper != self_) {
     spdlog::info("asking whether another mirror is keeping the target");
     if (co_await is_owner_alive(to_.store, self_, 0)) refuse(kKeptByAnother);

@@ -1,6 +1,7 @@
 // The switch to a new release, in the simulated world. tests/system/test_upgrade.py runs the real old
 // programs.
 #include "clients/net/protocol_version.h"
+#include "history/reading_store.h"
 #include "host/service/standby.h"
 #include "node/admin/membership.h"
 #include "node/admin/upgrade_desk.h"
@@ -9,6 +10,7 @@
 #include "node/catalogue/ownership.h"
 #include "node/log/placement.h"
 #include "unit/ship/rig.h"
+#include "world/failure.h"
 
 namespace varve::rig {
 namespace {
@@ -30,6 +32,13 @@ Task<> answer_as_an_old_node(std::unique_ptr<Listener> listener) {
     }(co_await listener->accept()));
   }
 }
+
+// The desk asks nothing else of the store.
+struct ProbedStore : ReadingStore {
+  Task<bool> can_put_once() override { co_return has_multipart_uploads; }
+  Task<std::optional<Bytes>> read(ReadObjectRequest /*request*/) override { co_return std::nullopt; }
+  bool has_multipart_uploads = true;
+};
 
 // etcd as 0.3.0 leaves it, with a `gap` group that has a volume on each of two hosts.
 class OldCluster {
@@ -54,8 +63,8 @@ class OldCluster {
 
   void restart_as_new(const std::string& name) {
     nodes[name].cancel();
-    nodes[name].spawn(
-        wait_for_upgrade(*kv, *links_[name], {name, name + ":1", "", false, "new"}, name + ":1", [] {}));
+    nodes[name].spawn(wait_for_upgrade(*kv, *links_[name], store, {name, name + ":1", "", false, "new"},
+                                       name + ":1", [] {}));
   }
 
   void restart_as_old(const std::string& name) {
@@ -101,6 +110,7 @@ class OldCluster {
 
  public:
   std::unique_ptr<Kv> kv;
+  ProbedStore store;
   std::set<std::string> installed;
   std::map<std::string, Scope> nodes;
 };
@@ -145,6 +155,19 @@ TEST(Upgrade, EveryHostKeepsItsClientsIfAndOnlyIfTheClusterIsSwitched) {
   }
   EXPECT_GT(switches, 0);
   EXPECT_LT(switches, kSeeds);
+}
+
+TEST(Upgrade, IsRefusedOnAStoreWithoutMultipartUploads) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    OldCluster cluster(world);
+    cluster.store.has_multipart_uploads = false;
+    co_await cluster.start();
+    cluster.restart_as_new("n1");
+    co_await sleep_for(1s);
+    EXPECT_EQ(co_await failure_of(cluster.advance()), ErrorCode::kFailed);
+    EXPECT_EQ(co_await cluster.policy(), OverloadPolicy::kGap);
+  });
 }
 
 TEST(Upgrade, ANodeCountsAsReadyOnlyWhileItIs) {
