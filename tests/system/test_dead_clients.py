@@ -146,7 +146,10 @@ def crash_beside_a_paused_client(folder):
             clients[group].sendall(struct.pack(">IHHQQI", 0x25609513, 0, READ, 0, 0, SIZE))
             assert clients[group].recv(16, socket.MSG_WAITALL) == struct.pack(">IIQ", 0x67446698, 0, 0)
         ports = f"{{ {hosts['idle'].address}, {hosts['busy'].address} }}"
-        run("nft", f"table ip t {{ chain c {{ type filter hook input priority 0; tcp dport {ports} drop; }}; }}")
+        run(
+            "nft",
+            f"table ip t {{ chain c {{ type filter hook input priority 0; tcp dport {ports} drop; }}; }}",
+        )
         assert len(clients["busy"].recv(SIZE)) > 0  # More is sent, and never acknowledged.
         wait_until_no_client(lab, "idle")
         wait_until_no_client(lab, "busy")
@@ -282,7 +285,9 @@ def test_clients_that_have_only_stopped_sending_wait_for_each_other(lab, over_tc
     finally:
         lab.resume(*lab.names("node"))
     replies = {offset: client.makefile("rb").read() for offset, client in clients.items()}
-    served = [offset for offset, reply in replies.items() if reply == struct.pack(">IIQ", 0x67446698, 0, offset)]
+    served = [
+        offset for offset, reply in replies.items() if reply == struct.pack(">IIQ", 0x67446698, 0, offset)
+    ]
     # Over TCP, the first of those that waited overtakes the rest, which are closed with no answer.
     assert len(served) >= (2 if over_tcp else len(clients))
     reader = host.client("g/v")

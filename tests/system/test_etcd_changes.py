@@ -141,7 +141,9 @@ def test_two_voters_do_not_start_without_a_third_that_has_joined(lab, is_list_ol
 
     def noted(address, is_listed):
         def is_so():
-            return all(note.exists() and (address.encode() in note.read_bytes()) == is_listed for note in notes)
+            return all(
+                note.exists() and (address.encode() in note.read_bytes()) == is_listed for note in notes
+            )
 
         wait_until(is_so, "the notes")
         return notes[0].read_bytes()

@@ -52,9 +52,16 @@ def test_it_is_refused_and_left_through_a_mirror(make_lab, folder):
         creation += (*(f"--etcd={member['address']}" for member in lab.processes("etcd")),)
         mirror = ("mirror", "--once", "--from-store", lab.kit, "--kit")
         lab.env |= KEYS
-        for refused in (creation, (*mirror, lab.dir / "unfit.toml", "--to", unfit), ("adopt", "--yes"), ("gc",)):
+        for refused in (
+            creation,
+            (*mirror, lab.dir / "unfit.toml", "--to", unfit),
+            ("adopt", "--yes"),
+            ("gc",),
+        ):
             assert "no multipart uploads" in lab.varve(*refused, expect=1).stderr
-        assert "no multipart uploads" in lab.varve("doctor", config=lab.root / "cluster.toml", expect=1).stdout
+        assert (
+            "no multipart uploads" in lab.varve("doctor", config=lab.root / "cluster.toml", expect=1).stdout
+        )
         assert lab.varve("wait", "g", "--shipped", "--timeout=3s", expect=None).returncode != 0
 
         lab.varve(*mirror, lab.dir / "mirror.toml", "--to", f"http://127.0.0.1:{fit}/varve")

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "base/runtime/child.h"
+#include "base/util/error.h"
 #include "config/text.h"
 #include "node/etcd/bolt_file.h"
 #include "node/etcd/program.h"

@@ -1,5 +1,5 @@
-"""A store that has no multipart uploads runs without its disk, and is sent its earlier uploads again, which it
-takes however old their signatures are. The nodes take it for their bucket, ship to it, and release their
+"""A store that has no multipart uploads runs without its disk, and is sent its earlier uploads again, which
+it takes however old their signatures are. The nodes take it for their bucket, ship to it, and release their
 journals. With the real disk back, those writes are nowhere. The cluster has its stamps from before, as after
 an upgrade.
 
@@ -36,7 +36,9 @@ def scenario():
         lab.kill(*lab.nodes)
         if not os.environ.get("CONTROL"):
             has_multipart = False
-            disk = start_store(shutil.copytree(folder / "real", folder / "replayed"))  # Every upload lands again.
+            disk = start_store(
+                shutil.copytree(folder / "real", folder / "replayed")
+            )  # Every upload lands again.
         for name in lab.nodes:
             lab.spawn("node", config=processes[name]["config"], log=name)
 
