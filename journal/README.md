@@ -34,8 +34,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [dead-tcp-client-overwrites-a-later-write](bugs/dead-tcp-client-overwrites-a-later-write.md) | [Open](../docs/known-issues.md#lost-data) |
-| [etcd-start-miscounts-a-changing-member](bugs/etcd-start-miscounts-a-changing-member.md) | [Open](../docs/known-issues.md#lost-data) |
+| [dead-tcp-client-overwrites-a-later-write](bugs/dead-tcp-client-overwrites-a-later-write.md) | Fixed |
+| [etcd-start-miscounts-a-changing-member](bugs/etcd-start-miscounts-a-changing-member.md) | Fixed |
 | [lost-journals-take-shipped-writes](bugs/lost-journals-take-shipped-writes.md) | Fixed |
 | [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | [Open](../docs/known-issues.md#lost-data) |
 | [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | [Open](../docs/known-issues.md#lost-data) |
@@ -50,7 +50,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mirror-follows-a-shortened-retention](bugs/mirror-follows-a-shortened-retention.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mirrors-kept-moments-are-hard-to-reach](bugs/mirrors-kept-moments-are-hard-to-reach.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [new-writes-lean-on-a-rotten-base](bugs/new-writes-lean-on-a-rotten-base.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
@@ -60,7 +59,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [store-without-its-disk-fails-a-sound-check](bugs/store-without-its-disk-fails-a-sound-check.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [store-without-multipart-ships-to-the-wrong-disk](bugs/store-without-multipart-ships-to-the-wrong-disk.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [abandoned-fill-overwrites-the-disks-new-data](bugs/abandoned-fill-overwrites-the-disks-new-data.md) | Fixed |
@@ -138,6 +136,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bugs/maintenance-page-is-taken-for-an-upload.md) | Fixed |
 | [mirror-drops-a-recovered-group-at-its-next-deletion](bugs/mirror-drops-a-recovered-group-at-its-next-deletion.md) | Fixed |
+| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | Fixed |
 | [mirror-spoils-the-points-that-adopt-as-of-brings-back](bugs/mirror-spoils-the-points-that-adopt-as-of-brings-back.md) | Fixed |
 | [mount-replays-the-live-journal](bugs/mount-replays-the-live-journal.md) | Fixed |
 | [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | Fixed |
@@ -155,6 +154,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [one-object-named-packs-ends-the-locks](bugs/one-object-named-packs-ends-the-locks.md) | Fixed |
 | [one-old-lost-pack-bars-rebuilding-folds](bugs/one-old-lost-pack-bars-rebuilding-folds.md) | Fixed |
 | [onto-asks-before-it-warns](bugs/onto-asks-before-it-warns.md) | Fixed |
+| [other-stores-answers-are-misread](bugs/other-stores-answers-are-misread.md) | Fixed |
 | [pack-that-comes-back-does-not-serve-its-text](bugs/pack-that-comes-back-does-not-serve-its-text.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bugs/pack-with-gzip-is-not-rebuilt.md) | Fixed |
 | [paused-etcd-member-needs-no-witness](bugs/paused-etcd-member-needs-no-witness.md) | Fixed |
@@ -206,6 +206,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [standby-overwrites-a-disk-it-once-began-to-fill](bugs/standby-overwrites-a-disk-it-once-began-to-fill.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bugs/start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bugs/start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
+| [store-without-multipart-ships-to-the-wrong-disk](bugs/store-without-multipart-ships-to-the-wrong-disk.md) | Fixed |
 | [switch-to-gap-lets-a-snapshot-void-points](bugs/switch-to-gap-lets-a-snapshot-void-points.md) | Fixed |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed |
 | [twice-healed-pack-loses-an-older-version](bugs/twice-healed-pack-loses-an-older-version.md) | Fixed |
@@ -477,6 +478,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [standbys-room-is-not-reserved](bugs/standbys-room-is-not-reserved.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [crashed-tcp-client-bars-a-rollback](bugs/crashed-tcp-client-bars-a-rollback.md) | Fixed |
 | [waiting-read-names-no-way-on](bugs/waiting-read-names-no-way-on.md) | Fixed |
 | [dead-host-and-dead-node-hold-a-slow-groups-latest-back](bugs/dead-host-and-dead-node-hold-a-slow-groups-latest-back.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
@@ -647,6 +649,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [verify-never-ends-without-the-store](bugs/verify-never-ends-without-the-store.md) | Fixed |
 | [very-slow-disk-keeps-getting-logs](bugs/very-slow-disk-keeps-getting-logs.md) | Fixed |
 | [wide-group-cannot-be-adopted](bugs/wide-group-cannot-be-adopted.md) | Fixed |
+| [wrong-release-of-etcd-costs-a-disk](bugs/wrong-release-of-etcd-costs-a-disk.md) | Fixed |
 
 ## The rest
 

@@ -666,3 +666,17 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `OriginChange.OneVolumeGoesBackAlone...` | Beside a running splitter it names the volume alone. Naming the group there was the bug |
 | `test_a_cluster_that_is_cut_off...` | It asked that a bookmark in a bypass warns. It now asks that this is refused, and judges that time instead |
 | The simulator's `check_doubts` | It no longer excuses a stretch for holding no write, for a `gap` group or for a stopped node. One host's absence excuses only its own volumes. An absence now also counts if the splitter had not yet served, which the stopped node had covered in seed 290 |
+
+## One writer over TCP, and the stores that are refused
+
+Not yet checked.
+
+| Test | Change |
+| --- | --- |
+| `test_writes_left_unread_in_a_stall[tcp-standby]`, `test_writes_that_are_still_on_their_way[standby]` | A standby that has been overtaken is closed at its write, and connects again. The final bytes are asserted as before |
+| `test_a_client_that_has_only_stopped_sending_is_served[tcp]`, `test_clients_go_on_over_tcp_while_others_come...` | They had several writers over TCP, which was [the bug](bugs/dead-tcp-client-overwrites-a-later-write.md). The others now read |
+| `test_clients_that_have_only_stopped_sending_wait_for_each_other[tcp]` | Only two must be served. Each of the rest must be unanswered, and its range unchanged. Over a Unix socket all must, and the bytes are now checked too |
+| Two tests of plain stamps in `S3QuirksTest`, and the case `store-that-takes-old-requests...` | That fallback is gone. `NeverPutsOnceByAPlainUpload` asks for a refusal, and the case `store-without-multipart...` now replays every upload whatever its age, by a copy of the store |
+| Two tests of lock rules in `S3QuirksTest` | Their scripts answer two more requests |
+| `KnownIssue.ALateDeletionHits...` | Now `Mirror.ALateDeletionMisses...`. It repeats deletions after 30 minutes, the longest that a signature can last, and not at whatever time the mirror has ended |
+| `EtcdRule.AMemberThatTheRunningOnesCount...` | Nobody's word counts any more. Beside an empty fourth member, the third voter now asks the operator. A fourth with a log starts in its place |

@@ -30,7 +30,7 @@ Asking for proof only where two writes overlap would cost that load the same. It
 
 ## The fix
 
-A TCP connection may change an export only if no other has since its handshake. Otherwise it is closed, with no answer. A live client connects again and repeats the write, as QEMU and `varve attach` do. A dead one's proxy cannot.
+A TCP connection may change an export only if no other has since its handshake. Otherwise it is closed, with no answer. A live client connects again and repeats the write, as QEMU does with `reconnect-delay`. A dead one's proxy cannot.
 
 | Option | |
 | --- | --- |

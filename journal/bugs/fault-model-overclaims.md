@@ -10,12 +10,12 @@ The same page gives a gap for two more pairs of faults that it calls survived: a
 
 ## Cause
 
-The second is [a bug of its own](store-without-multipart-ships-to-the-wrong-disk.md). The others were not traced again.
+The second was [a bug of its own](store-without-multipart-ships-to-the-wrong-disk.md), and is fixed. The others were not traced again.
 
 ## What was tried
 
-No fix has been tried.
+No fix has been tried for the others.
 
 ## Test
 
-That bug's case shows the second. The others have none.
+None has been written.
