@@ -34,7 +34,7 @@ By reading, six things added up. We did not time them apart.
 
 | Cause | Now |
 | --- | --- |
-| Each overwritten range was one request. Eight went at once, but the node served them in turn through one reader, and dropped that after each, so it opened the moment and listed the unshipped tail again | One pass serves up to 16,384 ranges or 32 MiB, in the order of the packs. It is the rollback's kind of pass, so no message is new |
+| The overwritten ranges in each MiB, of each position, were one request. Eight went at once, but the node served them in turn through one reader, and dropped that after each, so it opened the moment and listed the unshipped tail again | One pass serves up to 16,384 ranges or 32 MiB, in the order of the packs. It is the rollback's kind of pass, so no message is new |
 | The record of what had been summed was dropped each minute, so a busy page got a new sum each minute, and a volume that waited for its turn piled them up | Only the position moves on. The record is dropped at 20,000 ranges, as before |
 | A host compared one volume at a time, and rested for half of it | Eight at a time, with no rest, while moments are refused. The weekly comparison is as it was |
 | A failure cost 30 s, and a start 5 s if the volume was not yet protected | 1 s, which doubles up to 30, and 0.1 s |
@@ -44,6 +44,8 @@ By reading, six things added up. We did not time them apart.
 We found one true hang. A comparison with 100,000 candidates begins a second pass in the midst of its first. A node runs 32 passes, so 32 such volumes each waited for a place that another held, until the node forgot them after five minutes and they began again. A volume that has a pass now gets its second from 32 more places. That needs large volumes, so it is not what the checker met.
 
 **Wrong guess:** that each overwritten range has a position of its own, as was noted above. In 15 s of unaligned writes, all 276 had the same. We did not find how that run came to have so many. A pass serves one position, so such a file would still be slow.
+
+Our first test of the bulk passed on the old code too, since its volume of 2 MiB took only a few requests. So on a small volume the cause was more likely the writes that kept a comparison from ending, or the wait for a turn.
 
 | Option | Why not |
 | --- | --- |

@@ -255,11 +255,15 @@ Task<bool> is_rechecked(Estate& estate, std::string_view volume = "v") {
 }
 
 TEST(Blackout, AComparisonMakesNoRoundTripForEachWriteAndEndsWhileTheHostWrites) {
-  at_site([](Site& site) -> Task<> {
+  const auto body = [](Estate& estate) -> Task<> {
+    constexpr uint64_t kLargeSize = 16 * kGiB;
+    Site site(estate);
+    site.host.primary = std::make_unique<sim::SimPrimary>(estate.world, kLargeSize);
+    co_await site.begin();
     co_await site.write({0, kSize});
     const Timestamp moment = co_await write_after_a_lost_write(site, false);
     const auto write_small = [&](size_t) -> Task<> {
-      co_await site.write({site.estate.world.below(kSize - 300), 300});
+      co_await site.write({site.estate.world.below(kLargeSize - 300), 300});
     };
     co_await parallel_for(2000, 32, write_small);
     site.estate.store.faults().down = false;
@@ -271,15 +275,19 @@ TEST(Blackout, AComparisonMakesNoRoundTripForEachWriteAndEndsWhileTheHostWrites)
     EXPECT_LT(site.estate.store.counters().gets, 200);
     EXPECT_EQ(find_outage((co_await site.estate.state()).unproven_stretches(), moment), nullptr);
     EXPECT_THAT((co_await site.estate.state()).gaps, IsEmpty());
-  });
+  };
+  simulate(body, {}, 2);
 }
 
 TEST(Blackout, AComparisonThatHasFailedOnceIsSoonTriedAgain) {
   at_site([](Site& site) -> Task<> {
-    site.estate.store.faults().patience = 100ms;
     co_await write_after_a_lost_write(site, false);
-    co_await sleep_for(6s);
+    site.host.primary->bad_sector = {kFirst.offset + 70 * kKiB, 512};
     site.estate.store.faults().down = false;
+    while (site.host.primary->failed_reads == 0) co_await sleep_for(100ms);
+    co_await sleep_for(2s);
+    EXPECT_TRUE(co_await is_rechecked(site.estate));
+    site.host.primary->bad_sector = {};
     co_await sleep_for(15s);
     EXPECT_FALSE(co_await is_rechecked(site.estate));
   });

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/runtime/event_loop.h"
+#include "base/runtime/scope.h"
 #include "base/util/defer.h"
 
 namespace varve::splitter {
