@@ -122,6 +122,7 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
     add_ranges(rows, "With a warning", group.state().suspect, is_current,
                "a primary may have held bytes that history lacks");
   for (const auto& [id, volume] : group.state().volumes) {
+    if (volume.rechecked_since) rows.push_back({"Comparing", volume.name + ", after a crash"});
     if (volume.is_filling) rows.push_back({"Filling", volume.name});
     if (volume.unchecked_since) rows.push_back({"Checking", volume.name});
   }

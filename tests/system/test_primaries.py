@@ -297,6 +297,7 @@ def test_a_comparison_after_a_crash_shows_and_is_waited_for(make_lab):
     lab.pause("store")
     host.start()
     wait_until(lambda: "being compared" in lab.varve("status", expect=None).stdout, "the comparison to show")
+    assert "Comparing" in lab.varve("group", "show", "g").stdout
     assert "still comparing" in lab.varve("wait", "g", "--protected", "--timeout=10s", expect=3).stderr
     lab.resume("store")
     assert_waits_for_an_exact_time(lab)
