@@ -625,6 +625,8 @@ second_check's excuse 12, plant.py, and a full comparison with its original. The
 | Change | Why | Verdict |
 | --- | --- | --- |
 | R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Not yet checked |
+| R2: the promise checker no longer gives comparisons 600 s before a wait for shipping | They now go in bulk. The limits are again 120 and 180 s for both, in every run. Stricter | Not yet checked |
+| A test of the etcd client that pauses a member waits until it has stopped | Its threads went on answering for a moment, so `GoesOnWithoutAnyOneMember` sent a change to a leader that was about to freeze. No assertion changed | Not yet checked |
 | R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Not yet checked |
 | A short run fails on any count of wrong or lost data, gaps or failed writes | It looked only for the words `wrong restores`, so wrong images passed in `moves`, `failover` and `night`, and lost writes in `restarts`, `many_volumes` and `lag`. Stricter | Not yet checked |
 | `bench.burst` with one node reports a miss if another node led a group | It raised. That spoils a figure, and no data. Its short run accepts more than before | Not yet checked |

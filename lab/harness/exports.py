@@ -80,10 +80,10 @@ def wait_until_read(descriptor: int) -> None:
 _port_claims: list[socket.socket] = []
 
 
-def free_port() -> int:
+def free_port(host: str = "127.0.0.1", port: int = 0) -> int:
     """For a server that sets SO_REUSEADDR. It stays bound here, so that no outgoing connection takes it."""
     claim = socket.socket()
-    claim.bind(("127.0.0.1", 0))
+    claim.bind((host, port))
     claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     _port_claims.append(claim)
     return int(claim.getsockname()[1])

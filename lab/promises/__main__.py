@@ -65,7 +65,6 @@ def run_here(args: argparse.Namespace) -> int:
             lab.create_group(group, **policy)
         hosts = [lab.protect(*volumes, size=4 * MiB) for volumes in HOSTS]
         victims = Victims(lab, hosts, random.Random(args.seed), partitions)
-        victims.judges_speed = args.slack != math.inf
         for group in GROUPS:
             lab.wait(group, "shipped")
         with Witness(lab, [uri for host in hosts for uri in host.uris()], args.rate, args.seed) as witness:

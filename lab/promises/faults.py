@@ -86,7 +86,7 @@ def _settle(v: Victims) -> None:
     for group in v.groups:
         wait_until(lambda: not v.lab.group(group)["degraded"], f"{group} to have all its copies", 120)
     for group in v.groups:
-        v.await_shipping(group, 180)
+        v.lab.wait(group, "shipped", 180)
 
 
 def _wipe_two(v: Victims) -> Iterator[str]:

@@ -58,5 +58,5 @@ def strike(victims: Victims, kinds: list[Kind], count: int) -> None:
         costs = (kind.copies_lost, kind.meddles_with, kind.loses_state, " ".join(victims.groups_of(targets)))
         note(victims.lab.dir, Fault(kind.name, start, time.time_ns(), kind.max_wait, targets, *costs))
         for group in victims.groups if kind.costs_a_copy else ():
-            victims.await_shipping(group, PATIENCE)
+            victims.lab.wait(group, "shipped", PATIENCE)
         time.sleep(victims.rng.uniform(0, 1))

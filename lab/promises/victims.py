@@ -1,6 +1,5 @@
 """The parts of a lab, and the faults that strike one of them. See faults.py for their form."""
 
-import json
 import random
 import re
 import shutil
@@ -16,11 +15,9 @@ import psutil
 
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
-from lab.harness.programs import wait_until
 from lab.promises import disks
 from lab.promises.editor import Editor
 from lab.promises.partition import Switch
-from lab.promises.verdict import LONGEST_COMPARISON
 
 SELDOM_SYNCED = (".look", ".tally")
 
@@ -39,7 +36,6 @@ class Victims:
         self.rng = rng
         self.hosts = {host.log.stem: host for host in hosts}
         self.editors: dict[str, Editor] = {}  # by group, while they write
-        self.judges_speed = True
         self.groups = sorted({volume.split("/")[0] for host in hosts for volume in host.volumes})
         self.nodes, self.etcd, self.store = (lab.names(role) for role in ("node", "etcd", "store"))
         self.everything = [*self.store, *self.etcd, *self.nodes, *self.hosts]
@@ -189,19 +185,6 @@ class Victims:
         self.hosts[name].pause()
         yield name
         self.hosts[name].resume()
-
-    def await_shipping(self, group: str, timeout: int) -> None:
-        """`wait --shipped` also waits for a host's comparison, which only a run that judges speed counts."""
-
-        def is_compared() -> bool:
-            result = self.lab.varve("group", "show", group, "--json", expect=None)
-            if result.returncode:
-                return False
-            return all(each["to"] for each in json.loads(result.stdout)["unproven"] or ())
-
-        if not self.judges_speed:
-            wait_until(is_compared, f"the comparisons of {group}", LONGEST_COMPARISON, 1)
-        self.lab.wait(group, "shipped", timeout)
 
     def node_then_host(self) -> Iterator[str]:
         """The host that knew how far the log had got dies with the node that led it."""

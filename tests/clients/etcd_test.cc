@@ -46,8 +46,7 @@ class EtcdTest : public testing::Test {
             "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
             "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_, "--key-file=" + key_file_,
             "--heartbeat-interval=50", "--election-timeout=500",
-            fmt::format("--experimental-watch-progress-notify-interval={}ms",
-                        Etcd::kWatchProgressEvery.count()),
+            fmt::format("--experimental-watch-progress-notify-interval={}ms", progress_every_.count()),
             fmt::format("--quota-backend-bytes={}", quota_)},
         folder_ / (name + ".log"));
   }
@@ -95,6 +94,7 @@ class EtcdTest : public testing::Test {
   std::string key_file_ = folder_.write("server.key", server_.key);
   size_t count_ = 0;
   uint64_t quota_ = kGiB;
+  std::chrono::milliseconds progress_every_ = Etcd::kWatchProgressEvery;
   std::array<ReservedPort, 3> clients_;
   std::array<ReservedPort, 3> peers_;
   std::array<std::optional<ChildProcess>, 3> members_;
@@ -479,6 +479,21 @@ TEST_F(EtcdTest, AWatchBreaksWhenItsMemberIsPausedOrAlone) {
       EXPECT_EQ(co_await failure_of(first.get("k")), ErrorCode::kUnavailable);
       for (const size_t member : paused) members_[member]->signal(SIGCONT);
     }
+  });
+}
+
+TEST_F(EtcdTest, NoticesOfProgressDoNotKeepAWatchOnAMemberThatIsAlone) {
+  progress_every_ /= 5;
+  start(3);
+  loop_.run([&]() -> Task<> {
+    EtcdOptions only_first = options();
+    only_first.endpoints.resize(1);
+    Etcd first(only_first);
+    while (co_await error_of(first.get("k"))) co_await sleep_for(50ms);
+    const auto watch = first.watch("k", (co_await first.list("k")).revision);
+    for (const size_t member : {1, 2}) members_[member].reset();
+    const auto error = co_await error_of(with_timeout(1min, "the test", watch->next()));
+    EXPECT_THAT(error.value().what(), testing::Not(testing::HasSubstr("the test")));
   });
 }
 

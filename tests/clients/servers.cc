@@ -65,7 +65,8 @@ ChildProcess::~ChildProcess() {
 void ChildProcess::signal(int number) const {
   kill(pid_, number);
   // On a busy machine its threads go on answering for a while.
-  if (number == SIGSTOP) waitpid(pid_, nullptr, WUNTRACED);
+  siginfo_t state{};
+  if (number == SIGSTOP) waitid(P_PID, pid_, &state, WSTOPPED | WEXITED | WNOWAIT);
 }
 
 bool is_installed(const std::string& program) {

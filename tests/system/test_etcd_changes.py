@@ -1,7 +1,6 @@
 """Where etcd's members are put, and how an operator adds, moves and removes them."""
 
 import shutil
-import socket
 import tomllib
 from collections import Counter
 from contextlib import ExitStack, suppress
@@ -16,8 +15,9 @@ from lab.harness.programs import VARVE, Background, wait_until
 def free_address(host):
     """With the next port free too."""
     while True:
-        port = free_port()
-        with suppress(OSError), socket.create_server((host, port)), socket.create_server((host, port + 1)):
+        port = free_port(host)
+        with suppress(OSError, OverflowError):
+            free_port(host, port + 1)
             return f"{host}:{port}"
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -47,7 +48,8 @@ def test_a_test_that_times_out_stops_its_lab_and_keeps_only_logs(folder, end):
     left.mkdir()
     (test := folder / "test_stuck.py").write_text(STUCK.format(owner=OWNER, pids=str(pids), end=end))
     env = os.environ | {"TMPDIR": str(left), "PYTHONDONTWRITEBYTECODE": "1"}
-    options = ("-p", "tests.system.conftest", "-p", "no:cacheprovider", "--timeout=800")
+    shutil.copy(ROOT / "tests/system/conftest.py", folder)
+    options = ("-p", "no:cacheprovider", "--timeout=800")
     result = run(sys.executable, "-m", "pytest", *options, test, cwd=ROOT, env=env, expect=1)
     assert "stuck here" in result.stdout.partition("E  ")[2]
     assert not any(map(runs, json.loads(pids.read_text())))

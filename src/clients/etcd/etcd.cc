@@ -24,8 +24,8 @@ constexpr size_t kPageBytes = 512 * kKiB;
 constexpr Duration kTimeForPage = 5s;
 constexpr size_t kSealedAtOnce = 16;
 
-// A watch's member is checked after each silence. etcd leaves out the notice of progress that follows a
-// change, so a sound watch is silent for two or three of them.
+// etcd leaves out the notice of progress that follows a change, so a sound watch has two or three silences in
+// a row.
 constexpr Duration kSilence = Etcd::kWatchProgressEvery;
 constexpr int kSilencesOfADeadWatch = 6;
 
@@ -63,19 +63,17 @@ class Etcd::Watch : public KvWatch {
                                 {"start_revision", std::max<uint64_t>(after.value, 1)}}}})) {}
 
   Task<std::vector<KvChange>> next() override {
-    std::vector<KvChange> changes;
-    for (int silences = 0; changes.empty();) {
+    for (int silences = 0;;) {
       if (const auto line = co_await stream_->read_line(kSilence)) {
-        changes = changes_in(*line);
+        if (auto changes = changes_in(*line); !changes.empty()) co_return changes;
         silences = 0;
-        continue;
-      }
-      // That its member answers on other connections says nothing of this one.
-      if (++silences > kSilencesOfADeadWatch)
+      } else if (++silences > kSilencesOfADeadWatch) {
+        // That its member answers on other connections says nothing of this one.
         throw Error(ErrorCode::kUnavailable, "a watch has gone silent, though its member of etcd answers");
+      }
+      // A member that has lost its quorum goes on sending notices of progress.
       co_await gateway_.check_watched_member(member_);
     }
-    co_return changes;
   }
 
  private:
