@@ -44,6 +44,17 @@ bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
   return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);
 }
 
+void require_new_tiers_to_keep_points(const GroupPolicy& next, const GroupPolicy& before) {
+  for (const RetentionTier& tier : next.keep) {
+    if (tier.span + tier.every > next.keep_all || std::ranges::count(before.keep, tier) > 0) continue;
+    throw Error(
+        ErrorCode::kUsage,
+        "the tier {}:{} would keep nothing, since every write is kept for longer ({}). Leave it out, or "
+        "lengthen it. `m` means minutes: monthly for seven years is 30d:2557d",
+        format_duration(tier.every), format_duration(tier.span), format_duration(next.keep_all));
+  }
+}
+
 std::string describe_loss(const GroupReport& report, const GroupPolicy& next) {
   std::string text = fmt::format("This shortens the retention of {}.\n  Now:   {}\n  After: {}",
                                  report.group.name, format_policy(report.group.policy), format_policy(next));

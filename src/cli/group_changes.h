@@ -13,6 +13,10 @@ struct GroupChange {
 
 bool keeps_less(const GroupPolicy& next, const GroupPolicy& before);
 
+// Throws kUsage for a tier that ends before `keep_all` does, unless `before` has it too: raising `keep_all`
+// over a tier is no mistake.
+void require_new_tiers_to_keep_points(const GroupPolicy& next, const GroupPolicy& before);
+
 // What to tell someone who is about to shorten a group's retention.
 std::string describe_loss(const GroupReport& report, const GroupPolicy& next);
 

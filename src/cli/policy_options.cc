@@ -1,5 +1,6 @@
 #include "cli/policy_options.h"
 
+#include "cli/group_changes.h"
 #include "node/admin/admin_service.h"
 #include "node/admin/groups_file.h"
 
@@ -29,6 +30,7 @@ PolicyChange add_policy_options(CLI::App& command) {
   command.add_flag("--bookmark-freeze,!--no-bookmark-freeze", typed->policy.bookmark_freezes,
                    "Run the hosts' freeze and thaw commands around each of those");
   return [typed, &command](GroupPolicy& policy) {
+    const GroupPolicy before = policy;
     if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
     if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
     if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
@@ -39,6 +41,7 @@ PolicyChange add_policy_options(CLI::App& command) {
       policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
     }
     check_policy(policy);
+    require_new_tiers_to_keep_points(policy, before);
   };
 }
 

@@ -26,6 +26,19 @@ def test_losing_history_needs_consent(shared_lab):
     assert lab.json("group", "show", "g", expect=1)["exit_code"] == 1
 
 
+def test_a_tier_that_would_keep_nothing_is_refused(shared_lab, folder):
+    lab, file = shared_lab, folder / "groups.toml"
+    assert "minutes" in lab.varve("group", "create", "ledger", "--keep=1m:84m", expect=2).stderr
+    lab.varve("group", "create", "ledger", "--keep=1d:31d")
+    lab.varve("group", "set", "ledger", "--keep=1d:31d", "--keep=1m:84m", expect=2)
+    file.write_text('[[group]]\nname = "early"\n[[group]]\nname = "ledger"\nkeep = ["1d:31d", "1m:84m"]\n')
+    assert "in ledger" in lab.varve("apply", file, "--yes", expect=2).stderr
+    lab.varve("group", "show", "early", expect=1)
+    lab.varve("group", "set", "ledger", "--keep-all=90d")
+    file.write_text(lab.varve("export").stdout)
+    lab.varve("apply", file)
+
+
 def test_senseless_policies_and_slips_are_refused(shared_lab):
     for bad in (
         "--copies=1",
