@@ -4,6 +4,7 @@
 
 #include "base/util/units.h"
 #include "clients/net/role.h"
+#include "stored/format/alert_pins.h"
 #include "stored/format/doubts.h"
 
 namespace varve {
@@ -74,6 +75,7 @@ json describe_volumes(const GroupReport& group) {
                     {"checking", volume.unchecked_since.has_value()},
                     {"splitter", presence_name(group, volume)},
                     {"last_clean", last_clean_or_null(alerts, volume.name)}});
+    list.back().update(describe_alert_pins(state, volume.name));
   }
   return list;
 }
@@ -85,6 +87,16 @@ json time_or_null(const std::optional<Timestamp>& time) { return time ? json(for
 json last_clean_or_null(const std::map<std::string, EncryptionAlert>& alerts, const std::string& volume) {
   const auto alert = alerts.find(volume);
   return alert == alerts.end() ? json() : json(format_time(alert->second.last_clean));
+}
+
+json describe_alert_pins(const GroupState& state, const std::string& volume) {
+  const auto describe_times = [](const std::vector<Timestamp>& times) {
+    json list = json::array();
+    for (const Timestamp time : times) list.push_back(format_time(time));
+    return list;
+  };
+  const auto [other_attacks, earlier] = pins_of_alert(state, volume);
+  return {{"other_attacks", describe_times(other_attacks)}, {"earlier_pins", describe_times(earlier)}};
 }
 
 std::string_view phase_name(VolumePhase phase) {

@@ -22,6 +22,7 @@ nlohmann::json describe(const ClusterReport& cluster);
 std::optional<double> reduction_of(const ClusterReport& cluster);
 
 std::string format_policy(const GroupPolicy& policy);
+nlohmann::json describe_alert_pins(const GroupState& state, const std::string& volume);
 nlohmann::json last_clean_or_null(const std::map<std::string, EncryptionAlert>& alerts,
                                   const std::string& volume);
 std::string_view phase_name(VolumePhase phase);

@@ -29,13 +29,28 @@ bool is_blank(const Record& write) {
                              [](uint8_t byte) { return byte == 0; });
 }
 
+// The headers of ext4's journal, of XFS's log and of NTFS's, and btrfs's superblock. An LZ4 block has them
+// as they are, since nothing that it could copy comes before them.
+bool is_commit(ByteView content) {
+  constexpr size_t kWithin = 128;
+  const ByteView head = content.first(std::min(content.size(), kWithin));
+  const auto is_in_head = [&](std::string_view magic) {
+    return !std::ranges::search(head, magic, {}, {}, [](char byte) { return uint8_t(byte); }).empty();
+  };
+  return std::ranges::any_of(std::array{"\xc0\x3b\x39\x98", "\xfe\xed\xba\xbe", "RCRD", "_BHRfS_M"},
+                             is_in_head);
+}
+
 }  // namespace
 
 // Encrypted files shrink only by the zeros that pad them, and an LZ4 block holds the rest unchanged.
 Texture TextureMeter::measure(const Record& write, uint64_t volume_size) {
   const ByteView content = write.payload;
   const bool has_shrunk = content.size() < write.length / 3 * 2;
-  if (has_shrunk || !looks_random(content)) return is_blank(write) ? Texture::kUnknown : Texture::kPlain;
+  if (has_shrunk || !looks_random(content)) {
+    if (is_commit(content)) return Texture::kCommit;
+    return is_blank(write) ? Texture::kUnknown : Texture::kPlain;
+  }
   if (write.time < rests_until_ && write.length < rest_bytes_) {
     rest_bytes_ -= write.length;
     return Texture::kDense;

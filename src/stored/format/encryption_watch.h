@@ -21,6 +21,9 @@ struct EncryptionWatch {
   // So are writes that have waited this long for a verdict.
   static constexpr Duration kVerdictWithin = 1min;
 
+  // A file system commits a file's deletion at once, and may keep its encrypted copy in memory for this long.
+  static constexpr Duration kCachedFor = 1min;
+
   uint64_t plain = 0;
   uint64_t encrypted = 0;
   uint64_t lead = 0;
@@ -32,18 +35,27 @@ struct EncryptionWatch {
   Timestamp compressed_since;  // The last sample that was judged so. It may have ended in encrypted writes.
   uint64_t unjudged_copy = 0;
 
+  // Writes that may delete files are commits and zeroings. They are counted in spells of kCachedFor.
+  Timestamp deleting_at;                   // The last one,
+  Timestamp deleting_since;                // the first of its spell,
+  Timestamp deleting_before;               // and of the spell before, if that was recent.
+  std::optional<Timestamp> deleted_since;  // The first that may belong to the lead.
+
   // Writes of an application, of which the first was made at `first`.
   void see(Timestamp first, uint64_t plain_bytes, uint64_t encrypted_bytes, uint64_t volume_size);
-  void see(const Record& write, uint64_t volume_size);
+  void see(const Record& write, uint64_t volume_size);  // Or a zeroing.
+  void forget_lead() { *this = {.plain = plain, .encrypted = encrypted}; }
 
   bool is_rising(Timestamp time) const { return was_plain && lead > 0 && time - grew_at <= kLongestPause; }
   bool suspects(uint64_t volume_size) const { return was_plain && lead >= suspicious_bytes(volume_size); }
-  Timestamp last_clean() const { return began - 1ns; }
+  Timestamp last_clean() const { return deleted_since.value_or(began) - 1ns; }
 
   // The moments up to `time` that an alert may yet name as the last clean one.
   std::vector<Timestamp> candidates(Timestamp time, uint64_t volume_size) const;
 
  private:
+  void note_deletion(Timestamp time);
+  Timestamp first_deletion_behind(Timestamp onset) const;
   bool is_mostly_plain(uint64_t volume_size) const {
     return plain > encrypted && plain >= suspicious_bytes(volume_size);
   }
@@ -53,8 +65,13 @@ struct EncryptionWatch {
 struct EncryptionAlert {
   static constexpr Duration kKeptFor = 30 * 24h;  // By the clock that history ages by.
 
-  Timestamp raised;
-  Timestamp last_clean;
+  Timestamp raised;                      // By the newest attack.
+  Timestamp last_clean;                  // Before the first attack that no rollback has undone.
+  std::vector<Timestamp> other_attacks;  // The last clean moment of each.
+  bool is_rolled_back = false;           // Since `last_clean` was named.
+
+  // No attack unpins the first one's moment.
+  void see_attack(Timestamp time, Timestamp clean);
 };
 
 }  // namespace varve

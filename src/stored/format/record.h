@@ -50,6 +50,7 @@ enum class Texture : uint8_t {
   kDense,  // One of the next two. The volume's next write that has either speaks for this one too.
   kCompressed,
   kEncrypted,
+  kCommit,  // Plain, and a part of a file system's commit.
 };
 
 // A place in one log. Two logs that have the same mark are equal up to it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "stored/format/alert_pins.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/doubts.h"
 #include "stored/timeline/objects.h"
@@ -97,8 +98,29 @@ std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const Gro
       pinned.push_back(newest.before_outages(moment));
   }
   for (const WayBack& way : newest.pinned_ways_back()) pinned.push_back(way.divergence.moment_before);
-  for (const auto& [name, alert] : newest.live_alerts()) pinned.push_back(alert.last_clean);
+  for (const auto& [name, alert] : newest.live_alerts()) {
+    const auto [other_attacks, earlier] = pins_of_alert(newest, name);
+    pinned.push_back(alert.last_clean);
+    pinned.insert(pinned.end(), other_attacks.begin(), other_attacks.end());
+    pinned.insert(pinned.end(), earlier.begin(), earlier.end());
+  }
   return pinned;
+}
+
+std::vector<Timestamp> first_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
+                                            const GroupState& state, const Retention& kept, Timestamp now) {
+  const GroupState exact = exact_view(state);
+  std::vector<Timestamp> firsts;
+  for (const RetentionTier& tier : policy.keep) {
+    Timestamp next = start_of_period(std::max(now - tier.span, Timestamp{}), tier.every);
+    for (const Timestamp moment : moments) {
+      if (moment < next || !kept.keeps(moment) || state.outage_at(moment) != nullptr) continue;
+      firsts.push_back(moment);
+      // One that is not exact may yet become so.
+      if (exact.outage_at(moment) == nullptr) next = start_of_period(moment, tier.every) + tier.every;
+    }
+  }
+  return firsts;
 }
 
 Retention plan_retention(const GroupPolicy& policy, const GroupState& state, const Retention& kept,

@@ -34,6 +34,10 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
                          Timestamp now, const std::vector<Timestamp>& pinned,
                          std::span<const Outage> spoiled = {});
 
+// Those of the sorted `moments` that are the first retained one in a period of a tier, while it is kept.
+std::vector<Timestamp> first_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
+                                            const GroupState& state, const Retention& kept, Timestamp now);
+
 // Adds what the log pins: the targets of unfinished rollbacks, and the last clean moments of volumes that
 // are, or may soon be, suspected of being encrypted. Give it the end of the log, and after reading the other
 // pins: a command's own pin may go as soon as its rollback is committed.

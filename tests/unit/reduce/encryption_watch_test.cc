@@ -3,7 +3,7 @@
 
 #include "encoders.h"
 #include "node/log/texture_meter.h"
-#include "stored/format/group_state.h"
+#include "stored/format/alert_pins.h"
 #include "stored/format/lz4_record.h"
 #include "stored/timeline/retention.h"
 
@@ -49,6 +49,27 @@ class Encryption : public testing::TestWithParam<size_t> {
     return kText;
   }
 
+  // A block of ext4's journal.
+  Timestamp commit() {
+    Content block = {0xc0, 0x3b, 0x39, 0x98, 0, 0, 0, 2};
+    block.resize(4 * kKiB);
+    return write(block);
+  }
+
+  // It rewrites half of what an attack has encrypted, and a journal.
+  void roll_back() {
+    state_.apply({.kind = RecordKind::kRollBack,
+                  .position = state_.position + 1,
+                  .time = state_.time + 1ms,
+                  .payload = encode(RollBack{.volumes = {kVolume}})});
+    commit();
+    write(ByteView(text()).first(kMiB));
+    state_.apply({.kind = RecordKind::kRolledBack,
+                  .position = state_.position + 1,
+                  .time = state_.time + 1ms,
+                  .volume = kVolume});
+  }
+
   EncryptionAlert alert() const { return state_.live_alerts().at("v"); }
   bool is_quiet() const { return state_.live_alerts().empty(); }
 
@@ -82,6 +103,66 @@ TEST_P(Encryption, PinsTheMomentBeforeItBeganAndNoLaterAlertMovesThat) {
   EXPECT_TRUE(state_.expire_alerts(state_.time));
   EXPECT_TRUE(is_quiet());
   EXPECT_FALSE(retained().keeps(clean));
+}
+
+TEST_P(Encryption, NamesAMomentFromBeforeTheCommitsThatMayHaveDeletedTheFiles) {
+  write(text());
+  commit();
+  state_.time += 5min;
+  const Timestamp clean = commit();
+  for (int more = 0; more < 5; ++more) {
+    state_.time += 5s;
+    commit();
+  }
+  state_.time += 15s;
+  EXPECT_TRUE(retained().keeps(clean));
+  write(cipher(2 * kMiB));
+  EXPECT_EQ(alert().last_clean, clean);
+}
+
+TEST_P(Encryption, AFileSystemThatAlwaysCommitsCostsOneToThreeMinutes) {
+  const GroupState start = state_;
+  for (int commits = 100; commits < 115; ++commits) {
+    state_ = start;
+    write(text());
+    for (int each = 0; each < commits; ++each, state_.time += 5s) commit();
+    const Timestamp onset = write(cipher(2 * kMiB));
+    EXPECT_TRUE(onset - 3min < alert().last_clean && alert().last_clean <= onset - 55s) << commits;
+  }
+}
+
+TEST_P(Encryption, EarlierMomentsArePinnedToo) {
+  write(text());
+  const Timestamp clean = write(cipher(2 * kMiB));
+  state_.time += 1h;
+  for (const Duration back : std::initializer_list<Duration>{10min, 1h, 24h})
+    EXPECT_TRUE(retained().keeps(clean - back));
+}
+
+TEST_P(Encryption, EachAttackAfterARollbackGetsItsOwnMoment) {
+  write(text());
+  std::vector<Timestamp> earlier = {write(cipher(3 * kMiB))};
+  for (int attack = 0; attack < 4; ++attack) {
+    const Timestamp raised = alert().raised;
+    roll_back();
+    write(ByteView(text()).first(64 * kKiB));
+    const Timestamp clean = write(cipher(3 * kMiB));
+    EXPECT_EQ(alert().last_clean, clean);
+    EXPECT_GT(alert().raised, raised);
+    EXPECT_EQ(pins_of_alert(state_, "v").other_attacks, earlier);
+    earlier.push_back(clean);
+  }
+  state_.time += 1h;
+  for (const Timestamp clean : earlier) EXPECT_TRUE(retained().keeps(clean));
+}
+
+TEST_P(Encryption, ALaterAttackWithNoRollbackIsNamedBesideTheFirst) {
+  write(text());
+  const Timestamp first = write(cipher(2 * kMiB));
+  state_.time += 1h;
+  const Timestamp second = write(cipher(2 * kMiB));
+  EXPECT_EQ(alert().last_clean, first);
+  EXPECT_EQ(pins_of_alert(state_, "v").other_attacks, std::vector{second});
 }
 
 TEST_P(Encryption, ACopyOfCompressedFilesDoesNotDateIt) {

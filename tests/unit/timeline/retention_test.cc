@@ -22,6 +22,17 @@ TEST(Retention, KeepsTheFirstGoodMomentOfEachPeriod) {
   EXPECT_THAT(plan.points, ElementsAre(at(10min), at(15min), at(1h), at(130min), at(250min)));
 }
 
+TEST(Retention, EachPeriodOfEachTierHasItsFirstMomentThatCanStillBeRestored) {
+  GroupState state = state_until(9h);
+  state.gaps = {{at(360min), at(365min)}};
+  const GroupPolicy policy{.keep_all = 1h, .keep = {{1h, 3h}, {4h, 24h}}};
+  const Retention kept{at(2h), {at(70min)}};
+  const auto moments = {at(20min),  at(70min),  at(130min), at(250min),
+                        at(310min), at(361min), at(370min), at(380min)};
+  EXPECT_THAT(first_of_each_period(moments, policy, state, kept, at(9h)),
+              ElementsAre(at(370min), at(70min), at(250min)));
+}
+
 TEST(Retention, ACoarserTierTakesOverThePointsOfAFinerOne) {
   const GroupPolicy policy{.keep_all = 1h, .keep = {{1h, 3h}, {4h, 12h}}};
   Retention kept;

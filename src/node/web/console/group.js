@@ -42,7 +42,8 @@ function details(pick) {
     unproven: stretches("Unproven: acknowledged writes may be missing"),
   };
   function show({ group, bookmarks: marks, knowsBookmarks, activity }) {
-    const pinned = group.volumes.filter((volume) => volume.last_clean).map(({ name, last_clean: time }) => ({ name, time }));
+    const pinned = group.volumes.filter((volume) => volume.last_clean)
+      .flatMap(({ name, last_clean, other_attacks }) => [last_clean, ...other_attacks].map((time) => ({ name, time })));
     const shipped = activity.volumes.flatMap(({ name, suspicious }) => suspicious.map((each) => ({ name, time: each.last_before, point: each.point })));
     const found = [...pinned, ...shipped.filter((one) => !pinned.some(({ name, time }) => name === one.name && time === one.time))];
     suspicions.element.hidden = found.length === 0;
