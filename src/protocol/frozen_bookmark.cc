@@ -57,6 +57,7 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
     if (volumes_to_freeze(group, log.state) != volumes)
       throw Error(ErrorCode::kFailed, "the volumes of {} changed while its hosts froze: try again", group);
     request.time = log.state.time;
+    request.is_frozen = true;
   } catch (const Error&) {
     frozen.failure = std::current_exception();
   }

@@ -82,10 +82,11 @@ struct CreateBookmarkRequest {
   GroupId group;
   std::string name;
   bool pinned = false;
-  uint64_t token = 0;  // Random, and the same for each repeat.
-  bool scheduled = false;
+  uint64_t token = 0;             // Random, and the same for each repeat.
+  bool scheduled = false;         // It is then named for its time, and none is made if its period has one.
   std::optional<Timestamp> time;  // An earlier moment to name instead.
   bool is_for_origin = false;     // It is read for one volume, so the first copy of another does not matter.
+  bool is_frozen = false;
 };
 
 struct ListBookmarksRequest {

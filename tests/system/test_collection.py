@@ -7,6 +7,7 @@ import pytest
 
 from lab.harness.points import Point, parse_time
 from lab.harness.programs import MiB, wait_until
+from tests.fixtures.capture import with_hooks
 
 FAST_STORE = {"store_latency": "2ms-10ms"}
 NO_UPLOAD_CACHE = {"set": "node.upload_cache=0"}
@@ -304,3 +305,21 @@ def test_a_pack_that_the_store_refuses_as_rotten_is_named_and_healed(plain_minio
     point = lab.bookmark("g", "healed")
     lab.wait("g", "shipped")
     lab.assert_exact(point, from_store=True)
+
+
+def test_thinning_keeps_a_frozen_bookmark(lab):
+    lab.create_group("g", keep_all="1h", keep="3650d:3650d")
+    client = lab.protect("g/v", config=with_hooks(lab, freeze=":", thaw=":")).client("g/v")
+    for name, *options in (("plain",), ("frozen", "--freeze"), ("again", "--freeze"), ("last",)):
+        client.pwrite(name.encode(), 0)
+        lab.bookmark("g", name, *options)
+    lab.wait("g", "shipped")
+    lab.varve("group", "set", "g", "--keep-all=1s", "--yes")
+
+    def has_expired(name):
+        lab.varve("gc")
+        return lab.try_restore(f"g@{name}", lab.fresh_path("restore")).returncode == 5
+
+    wait_until(lambda: has_expired("again"), "thinning")
+    assert has_expired("plain")
+    assert (lab.restore("g@frozen", from_store=True) / "v.img").read_bytes().startswith(b"frozen")

@@ -1,11 +1,11 @@
 #include "node/hosts/bookmark_schedule.h"
 
-#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include "node/log/each_log.h"
 #include "protocol/frozen_bookmark.h"
 #include "protocol/orders.h"
+#include "stored/catalogue/scheduled_bookmarks.h"
 
 namespace varve {
 namespace {
@@ -15,6 +15,10 @@ constexpr Duration kLookEvery = 250ms;
 // Each try may freeze the application, so they are few.
 constexpr int kTries = 3;
 constexpr Duration kLongestPause = 1min;
+
+Timestamp start_of(Timestamp time, Duration every) {
+  return Timestamp(time.time_since_epoch() / every * every);
+}
 
 }  // namespace
 
@@ -38,7 +42,7 @@ Task<> BookmarkSchedule::run() {
     for (const auto& log : led) {
       const Duration every = log->group().policy.bookmark_every;
       if (every == 0s || !log->committed().is_protected()) continue;
-      const Timestamp period(logs_.cluster_time().time_since_epoch() / every * every);
+      const Timestamp period = start_of(logs_.cluster_time(), every);
       Progress& progress = groups_[log->group().id];
       if (progress.busy && period > progress.period + every && !progress.news.failing_since)
         note_failure(progress, "one is taking longer than --bookmark-every, so the next are skipped");
@@ -51,19 +55,20 @@ Task<> BookmarkSchedule::run() {
 }
 
 Task<> BookmarkSchedule::make(GroupInfo group, Progress& progress) {
-  const std::time_t seconds =
-      std::chrono::floor<std::chrono::seconds>(progress.period).time_since_epoch().count();
-  const CreateBookmarkRequest request{.name = fmt::format("auto-{:%Y%m%dT%H%M%SZ}", fmt::gmtime(seconds)),
-                                      .token = runtime().random(),
-                                      .scheduled = true};
+  const CreateBookmarkRequest request{
+      .name = scheduled_name(progress.period), .token = runtime().random(), .scheduled = true};
   for (int tries = 0; tries < kTries; ++tries) {
     try {
       const auto made = co_await cluster_.call_leader(group.name, ListBookmarksRequest{}, kOrderPatience);
-      if (std::ranges::count(made, request.name, &Bookmark::name) == 0) {
-        co_await (group.policy.bookmark_freezes ? create_frozen_bookmark(cluster_, group.name, request)
+      const Duration every = group.policy.bookmark_every;
+      const Timestamp begun = progress.period;
+      if (find_scheduled(made, begun, every) == nullptr) {
+        const Bookmark bookmark = co_await (group.policy.bookmark_freezes
+                                                ? create_frozen_bookmark(cluster_, group.name, request)
                                                 : cluster_.call_leader(group.name, request, kOrderPatience));
+        progress.period = start_of(bookmark.time, every);  // A slow one stands for a later period.
       }
-      const bool has_skipped_one = logs_.cluster_time() >= progress.period + 2 * group.policy.bookmark_every;
+      const bool has_skipped_one = logs_.cluster_time() >= begun + 2 * every;
       if (!has_skipped_one) progress.news = {};
       break;
     } catch (const Error& error) {

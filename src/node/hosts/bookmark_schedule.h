@@ -18,7 +18,7 @@ struct ScheduleNewsRequest {
   GroupId group;
 };
 
-// A bookmark is named after the start of its period, so a new leader sees whether it has been made.
+// Makes one in each period, late if it must.
 class BookmarkSchedule {
  public:
   BookmarkSchedule(LedLogs& logs, ClusterClient& cluster, RpcServer& server);

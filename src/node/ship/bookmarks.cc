@@ -6,6 +6,7 @@
 #include "node/catalogue/stored_points.h"
 #include "node/ship/outage_merge.h"
 #include "protocol/directory.h"
+#include "stored/catalogue/scheduled_bookmarks.h"
 #include "stored/format/bypass_rule.h"
 #include "stored/format/doubts.h"
 
@@ -126,6 +127,8 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   if (request.time > made.time)
     throw Error(ErrorCode::kNotRetained, "a bookmark cannot name a moment in the future");
   made.time = request.time.value_or(made.time);
+  made.is_frozen = request.is_frozen;
+  if (made.scheduled) made.name = scheduled_name(made.time);
   co_await require_restorable(log, made.time, request);
   co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
@@ -134,6 +137,11 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
       group, request.pinned || request.time || is_full,
       [&](BookmarkList& list, const Retention& kept) {
         auto& bookmarks = list.bookmarks;
+        if (const Bookmark* twin = find_scheduled(bookmarks, made.time, group.policy.bookmark_every);
+            made.scheduled && twin != nullptr) {
+          result = *twin;
+          return;
+        }
         if (const auto same = std::ranges::find(bookmarks, made.name, &Bookmark::name);
             same != bookmarks.end()) {
           if (same->token != made.token || made.token == 0) {

@@ -424,6 +424,12 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
       const auto point = point_at_or_after(moment, next.state, kept, Naming::kByTime);
       if (point && std::ranges::any_of(group.policy.keep, spans)) wanted.push_back(*point);
     }
+    std::vector<Timestamp> frozen;
+    for (const Bookmark& bookmark : holds.bookmarks) {
+      if (bookmark.is_frozen) frozen.push_back(bookmark.time);
+    }
+    std::ranges::copy(first_of_each_period(frozen, group.policy, next.state, kept, time),
+                      std::back_inserter(wanted));
     wanted.insert(wanted.end(), request.at_least.points.begin(), request.at_least.points.end());
     Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
     plan.all_since = std::clamp(request.at_least.all_since, kept.all_since, plan.all_since);

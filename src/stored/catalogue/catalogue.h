@@ -20,6 +20,7 @@ struct Bookmark {
   bool pinned = false;     // Retention keeps its point.
   bool scheduled = false;  // Made by the group's schedule, and dropped when its point expires.
   uint64_t token = 0;      // Of the request that made it.
+  bool is_frozen = false;  // The application was at rest. Retention keeps the first such one of each period.
   bool operator==(const Bookmark&) const = default;
 };
 

@@ -1,4 +1,5 @@
 // Scheduled bookmarks that are not made need attention.
+#include "base/util/units.h"
 #include "estate.h"
 #include "node/admin/report.h"
 
@@ -51,6 +52,23 @@ TEST_F(Schedule, AFailureShowsThroughAFailoverUntilABookmarkIsMade) {
     EXPECT_THAT(co_await trouble(estate, 1min), fails);
     co_await estate.set_policy({});
     EXPECT_EQ(co_await trouble(estate, 1s), "");
+  });
+}
+
+TEST_F(Schedule, ALateBookmarkIsNamedForItsOwnTime) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await sleep_for(25s);
+    co_await begin(estate, host, 1min);
+    takes_ = 7s;
+    co_await sleep_for(110s);
+    const auto made = co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s);
+    EXPECT_EQ(made.size(), 3);
+    for (const Bookmark& bookmark : made) {
+      const std::string time = format_time(bookmark.time);
+      EXPECT_EQ(bookmark.name,
+                "auto-20300101T" + time.substr(11, 2) + time.substr(14, 2) + time.substr(17, 2) + "Z");
+    }
   });
 }
 
