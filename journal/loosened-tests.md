@@ -655,6 +655,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `LateWrite.ThatHasWaitedThroughABypass...` replaces `ExactOrRefused.TheLabelOfAWrite...` and the known issue's test | The old one demanded that write in `latest`. It was acknowledged only by the bypass, and is now demanded with `--unproven`. Its label must still be refused | Not yet checked |
 | An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | Not yet checked |
 | The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | Not yet checked |
+| `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | Not yet checked |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Not yet checked |
 
 ## Not yet checked: bypasses at a start, clones, bookmarks and `--from`

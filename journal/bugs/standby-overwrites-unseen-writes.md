@@ -4,20 +4,44 @@
 
 ## How it showed
 
-A standby overwrites another machine's write that comes in the midst of a step, or once its own moment has expired. After a kill in a first copy, it misses a user that wrote only zeros.
+A standby overwrote another machine's write to a shared device, if that came in the midst of a step or of a first copy, while either was interrupted, or once the standby's moment had expired. In an unfinished first copy it misses a user that wrote only zeros.
 
 ## Cause
 
-A step compares what it replaces once, and needs the held moment for that. Zeros are what an unfinished copy leaves too.
+A step compared what it replaces once, perhaps hours before its write, and needed the held moment for that. Zeros are what an unfinished copy leaves too.
 
 ## What was tried
 
 The expired moment is fixed. A step that cannot check a device against its moment now saves what it overwrites there. So does one whose changes cannot be listed, which had skipped the check too. Refusing instead would stop every standby on devices that was away for longer than `--keep-all`. It costs room for those bytes, and a saved file that is mostly of no use.
 
-A write in the midst of a step can land between any reading and the step's write. Reading again just before each write only shortens that. It takes the device's own reservations to close it, which loop devices and most logical volumes lack.
+For the rest, the rule is now that **each write to a device follows a reading of what it replaces.**
 
-Zeros that another program wrote into a killed first copy equal the parts that the copy had not reached. To tell them apart, the copy would have to record each batch durably before the next. What is overwritten there is only zeros.
+| The write is part of | What must be there | Otherwise |
+| --- | --- | --- |
+| A step | What was there when the step checked or saved it. Each batch of the redo has a checksum of that | It stops, and leaves the group alone |
+| A step that is done again after a crash | The same | A batch that the crash has torn looks alike, and such a step must end with no operator. So it saves the pages that differ, and goes on |
+| A first copy | Zeros, or bytes of the moments that were copied | It stops |
+
+A first copy that had stopped cleanly went on unchecked if the device's count of writes was the same. That count has only this machine's writes, so it is now checked like any other. If its moments have expired, what differs is saved.
+
+| Option | Why not |
+| --- | --- |
+| A checksum for each sector, which would tell a torn batch from a foreign write | 1.6% of what is replaced, also of a discarded terabyte, and a disk may tear a sector |
+| Keep the checksums only in memory | A step that is done again would save all that it has yet to write |
+| Save and go on, also without a crash | It would overwrite a disk that is in use at that very moment |
+
+The first form failed 6 of the simulator's first 131 seeds. A step had zeroed what a volume grew by, and then written there, so its own zeros passed for another's write. It now zeroes only what it does not write.
+
+It costs two more readings of what a step replaces on a device, and one in a first copy. Files are not read. We did not measure that.
+
+## Why no design could mend the rest
+
+**A write between the last reading and the standby's own.** Take two histories. In one, another machine writes a sector after the standby has read it, and before the standby's write lands. In the other it writes nothing. Every answer that the standby gets, before and after, is the same, and so is the device in the end.
+Only the device could order the two, by a reservation or a compare-and-write. Linux gives programs no compare-and-write for a block device, and loop devices, most logical volumes and virtual disks have no reservations. Where there are some, they need all the machines that share the device to agree on them.
+
+**Zeros over zeros.** A first copy begins on a device that is all zeros. Another machine that writes zeros where the copy has not been changes no byte, and no count that this machine can read. That is the same as no write.
+Zeros over a part that the copy has written are fetched again when it goes on. Only a durable record of each batch could tell those from a part that it had not reached, and a crash between a write and its record leaves the same doubt. Either way, what is overwritten is zeros.
 
 ## Test
 
-`StandbySafety.SavesAnotherMachinesWriteToADeviceWhoseMomentHasExpired` for what is fixed. `KnownIssue.StandbyOverwritesUnseenWrites` shows the write in the midst of a step.
+The tests of `StandbySafety` that name another machine, for what is fixed. `KnownIssue.StandbyOverwritesUnseenWrites` shows the zeros.

@@ -82,22 +82,30 @@ Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
     };
     co_await find_differing(last, compared, scratch, unless_blank);
   };
-  const auto is_explained = [&](const RedoBatch& batch) -> Task<bool> {
-    bool is_foreign = false;
-    const auto judge = [&](uint64_t offset, Bytes found) -> Task<bool> {
-      if (!is_foreign && !co_await is_from_one_of(earlier, {volume, offset}, std::move(found)))
-        is_foreign = true;
-      co_return !is_foreign;
-    };
-    for (const auto& [id, range] : batch.zeros) co_await read_data(disk, range, judge);
-    co_await parallel_for(batch.writes.size(), kPartsAtOnce, [&](size_t index) -> Task<> {
-      const auto& [spot, content] = batch.writes[index];
-      const Bytes found = co_await disk.read_or_mark({spot.offset, content.size()});
-      co_await judge(spot.offset, without(found, content));
-    });
-    co_return !is_foreign;
+  const auto is_explained = [&](const RedoBatch& batch) {
+    return replaces_only_parts_of(disk, volume, batch, earlier);
   };
   co_return co_await all_pass(last, list, is_explained, scratch, limits);
+}
+
+Task<bool> replaces_only_parts_of(StandbyDisk& disk, VolumeId volume, const RedoBatch& batch,
+                                  std::span<const std::unique_ptr<Moment>> moments) {
+  bool is_foreign = false;
+  const auto judge = [&](uint64_t offset, Bytes found) -> Task<bool> {
+    if (!is_foreign && !co_await is_from_one_of(moments, {volume, offset}, std::move(found)))
+      is_foreign = true;
+    co_return !is_foreign;
+  };
+  for (const auto& [id, range] : batch.zeros) {
+    if (id == volume) co_await read_data(disk, range, judge);
+  }
+  co_await parallel_for(batch.writes.size(), kPartsAtOnce, [&](size_t index) -> Task<> {
+    const auto& [spot, content] = batch.writes[index];
+    if (spot.volume != volume) co_return;
+    const Bytes found = co_await disk.read_or_mark({spot.offset, content.size()});
+    if (!is_all_zero(found)) co_await judge(spot.offset, without(found, content));
+  });
+  co_return !is_foreign;
 }
 
 Task<bool> is_blank(StandbyDisk& disk, Range range) {

@@ -27,6 +27,10 @@ Task<bool> holds_only_parts_of(StandbyDisk& disk, VolumeId volume,
                                std::span<const std::unique_ptr<Moment>> moments, Disk& scratch,
                                StepLimits& limits);
 
+// The same for what a batch of a first copy replaces. Each byte may be the batch's own, too.
+Task<bool> replaces_only_parts_of(StandbyDisk& disk, VolumeId volume, const RedoBatch& batch,
+                                  std::span<const std::unique_ptr<Moment>> moments);
+
 Task<bool> is_blank(StandbyDisk& disk, Range range);
 
 }  // namespace varve::standby

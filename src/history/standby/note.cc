@@ -4,6 +4,7 @@
 
 #include "base/util/codec.h"
 #include "base/util/sealed.h"
+#include "history/standby/replay.h"
 
 namespace varve::standby {
 namespace {
@@ -21,6 +22,12 @@ StandbyNote decode_note(const Bytes& stored) { return decode<StandbyNote>(kNoteK
 bool has_images(const Folder& folder, const Held& held) {
   return std::ranges::all_of(held.volumes,
                              [&](const auto& entry) { return folder.has(image_name(entry.second.name)); });
+}
+
+Error written_by_another(const Folder& folder, const std::string& volume) {
+  return Error(ErrorCode::kFailed,
+               "another program has written {}, or had it in use, or the disk is failing. {}",
+               folder.path_of(image_name(volume)), kHowToTakeBack);
 }
 
 Task<StandbyNote> load_note(Folder& folder) {
@@ -52,6 +59,8 @@ Task<> keep_room_for_note(Folder& folder, size_t volumes) {
 
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
   if (!note.pending || !note.held) co_return;
+  if (!note.changed.empty()) throw written_by_another(folder, note.changed);
+  const bool was_cut_short = disks.empty();
   const PendingStep step = *note.pending;
   const Shapes volumes = note.held->volumes;
   // A retired volume's image goes first and only once, since a new volume may take its name.
@@ -72,13 +81,19 @@ Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
   }
   for (const auto& [id, volume] : volumes) co_await disks[id]->resize(volume.size);
   const auto file = co_await folder.state().open(kRedoFile);
+  std::optional<VolumeId> changed;
   try {
     const Redo redo(*file, step.redo_length);
-    co_await redo.for_each(volumes, [&](const RedoBatch& batch) { return write_batch(batch, disks); });
+    changed = co_await replay(folder, redo, volumes, disks, was_cut_short);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
     throw Error(ErrorCode::kFailed, "the disks are between two moments, and {} is damaged: {}. {}",
                 folder.path_of(fmt::format("{}/{}", kStateFolder, kRedoFile)), error.what(), kHowToTakeBack);
+  }
+  if (changed) {
+    note.changed = volumes.at(*changed).name;
+    co_await save_note(folder, note);
+    throw written_by_another(folder, note.changed);
   }
   auto next = volumes.begin();
   co_await parallel_for(volumes.size(), volumes.size(), [&](size_t) -> Task<> {

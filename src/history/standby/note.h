@@ -63,6 +63,9 @@ StandbyNote decode_note(const Bytes& stored);
 
 bool has_images(const Folder& folder, const Held& held);
 
+// The refusal for a note's `changed`.
+Error written_by_another(const Folder& folder, const std::string& volume);
+
 // These need the folder's lock.
 Task<StandbyNote> load_note(Folder& folder);
 Task<> save_note(Folder& folder, const StandbyNote& note);

@@ -28,6 +28,14 @@ std::vector<Range> RedoBatch::written_in(VolumeId volume) const {
   return ranges;
 }
 
+std::vector<Range> RedoBatch::changed_in(VolumeId volume) const {
+  std::vector<Range> ranges = written_in(volume);
+  for (const auto& [id, range] : zeros) {
+    if (id == volume) ranges.push_back(range);
+  }
+  return ranges;
+}
+
 Task<> BatchTarget::expect_scattered(Extents runs) {
   if (lay_out) co_await lay_out(std::move(runs));
 }

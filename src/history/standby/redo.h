@@ -17,6 +17,7 @@ struct RedoBatch {
 
   // What `writes` cover of one volume. Neighbours are joined.
   std::vector<Range> written_in(VolumeId volume) const;
+  std::vector<Range> changed_in(VolumeId volume) const;  // With its zeros.
 };
 
 // Hands on all that a restore would write.

@@ -9,7 +9,7 @@ constexpr size_t kReadsAtOnce = 16;
 }  // namespace
 
 std::string SavedBytes::draft(std::string_view kind) const {
-  return fmt::format("{}/{}.{}", kStateFolder, volume_.name, kind);
+  return fmt::format("{}/{}.{}{}", kStateFolder, volume_.name, kind, tag_);
 }
 
 Task<> SavedBytes::begin() {

@@ -8,9 +8,15 @@ namespace varve::standby {
 
 class SavedBytes {
  public:
-  // History has what lies before `from`.
-  SavedBytes(Folder& folder, VolumeId id, VolumeShape volume, StandbyDisk& disk, uint64_t from = 0)
-      : folder_(folder), id_(id), volume_(std::move(volume)), disk_(disk), from_(from) {}
+  // History has what lies before `from`. `tag` ends the names of its drafts.
+  SavedBytes(Folder& folder, VolumeId id, VolumeShape volume, StandbyDisk& disk, uint64_t from = 0,
+             std::string tag = {})
+      : folder_(folder),
+        id_(id),
+        volume_(std::move(volume)),
+        disk_(disk),
+        from_(from),
+        tag_(std::move(tag)) {}
 
   // Call it first. It saves what the volume's size cuts off a file.
   Task<> begin();
@@ -31,6 +37,7 @@ class SavedBytes {
   VolumeShape volume_;
   StandbyDisk& disk_;
   uint64_t from_;
+  std::string tag_;
   std::unique_ptr<StandbyDisk> copy_;
   RangeSet ranges_;
 };

@@ -157,7 +157,7 @@ class Service::Follower {
 
   Task<> require_successor(Archive& archive, const Catalogue& catalogue) {
     const std::optional<Held> held = note_->held;
-    if (!note_->changed.empty()) throw written_by_another();
+    if (!note_->changed.empty()) throw written_by_another(*folder_, note_->changed);
     if (!held) co_return;
     if (held->group != catalogue.group.id)
       throw Error(ErrorCode::kFailed, "its disks hold another group of that name. {}", kHowToTakeBack);
@@ -283,7 +283,7 @@ class Service::Follower {
     if (disk->is_device() || stamp != note_->disks[volume]) {
       note_->changed = volume;
       co_await save_note(*folder_, *note_);
-      throw written_by_another();
+      throw written_by_another(*folder_, note_->changed);
     }
     spdlog::warn("{}: {} has changed, though its time has not: check its disk. It is being mended", group_,
                  path);
@@ -291,12 +291,6 @@ class Service::Follower {
     note_->disks.erase(volume);
     co_await save_note(*folder_, *note_);
     co_return false;
-  }
-
-  Error written_by_another() const {
-    return Error(ErrorCode::kFailed,
-                 "another program has written {}, or had it in use, or the disk is failing. {}",
-                 folder_->path_of(image_name(note_->changed)), kHowToTakeBack);
   }
 
   Task<> step(Moment& target, const Held& held) {

@@ -4,6 +4,7 @@
 
 #include "base/util/units.h"
 #include "history/differences.h"
+#include "history/standby/replay.h"
 #include "history/standby/saving.h"
 #include "history/standby/stored_points.h"
 #include "history/touched_ranges.h"
@@ -206,6 +207,7 @@ class Step {
     std::vector<Timestamp> moments;
     if (co_await is_blank(disk, {0, disk.is_device() ? volume.size : kMaxVolumeSize})) {
       blank_.insert(id);
+      if (disk.is_device()) copied_from_.try_emplace(id);
       moments = {held_.time};
     } else if (!is_new && !consent_.takes_back && co_await is_own_copy(id, volume.name)) {
       in_place_[id] = &disk;
@@ -259,9 +261,10 @@ class Step {
     if (!note_.filling.contains(name) || note_.filling[name] != found_[id].identity) co_return false;
     const UnfinishedCopy copy = note_.copies[name];
     const bool has_stamp = !copy.changes.empty() && copy.changes != kUncounted;
-    if (has_stamp && copy.changes == found_[id].changes) co_return true;
-
+    const bool is_as_left = has_stamp && copy.changes == found_[id].changes;
     StandbyDisk& disk = *disks_[id];
+    if (is_as_left && !disk.is_device()) co_return true;
+
     const std::string path = folder_.path_of(image_name(name));
     std::vector<std::unique_ptr<Moment>> moments;
     try {
@@ -273,13 +276,16 @@ class Step {
     }
     const auto has_it = [&](const auto& moment) { return has_volume(moment->volumes(), id, name); };
     if (moments.empty() || !std::ranges::all_of(moments, has_it)) {
-      if (has_stamp) throw cannot_check(path);
+      if (has_stamp && !is_as_left) throw cannot_check(path);
       co_return false;
     }
-    spdlog::info("{}: checking {}, whose first copy was cut short", group(), path);
-    const bool was_written = has_stamp && !disk.is_device();  // A reboot too changes a device's stamp.
-    if (was_written || !co_await holds_only_parts_of(disk, id, moments, folder_.state(), limits_))
-      co_await leave_alone(name, "another program has written " + path);
+    if (!is_as_left) {
+      spdlog::info("{}: checking {}, whose first copy was cut short", group(), path);
+      const bool was_written = has_stamp && !disk.is_device();  // A reboot too changes a device's stamp.
+      if (was_written || !co_await holds_only_parts_of(disk, id, moments, folder_.state(), limits_))
+        co_await leave_alone(name, "another program has written " + path);
+    }
+    if (disk.is_device()) copied_from_[id] = std::move(moments);
     co_return true;
   }
 
@@ -315,10 +321,7 @@ class Step {
 
   Task<> check_device(VolumeId id, const RedoBatch& batch) {
     RangeSet replaced;
-    for (const Range& range : batch.written_in(id)) replaced.add(range);
-    for (const auto& [volume, range] : batch.zeros) {
-      if (volume == id) replaced.add(range);
-    }
+    for (const Range& range : batch.changed_in(id)) replaced.add(range);
     std::vector<SpotRange> parts;
     for (const Range& range : replaced.parts_in({0, base_->volumes().at(id).size}))
       parts.push_back(range_of(id, range.offset, range.end()));
@@ -374,6 +377,11 @@ class Step {
     BatchTarget direct;
     direct.use = [this](RedoBatch batch) -> Task<> {
       std::erase_if(batch.zeros, [this](const auto& zeros) { return blank_.contains(zeros.first); });
+      for (const auto& [id, moments] : copied_from_) {
+        if (co_await replaces_only_parts_of(*disks_[id], id, batch, moments)) continue;
+        const std::string& name = volumes_.at(id).name;
+        co_await leave_alone(name, "another program has written " + folder_.path_of(image_name(name)));
+      }
       co_await write_batch(batch, disks_);
     };
     direct.lay_out = [this](Extents runs) -> Task<> {
@@ -404,14 +412,19 @@ class Step {
 
   Task<> write_redo() {
     co_await begin_redo();
-    BatchTarget later;
-    later.use = [this](RedoBatch batch) { return redo_->append(std::move(batch)); };
-    for (const VolumeId id : following_) {  // A device may hold anything beyond the volume's end.
-      const Range added = Range::between(base_->volumes().at(id).size, volumes_.at(id).size);
-      RedoBatch batch;
-      batch.zeros.emplace_back(id, added);
-      if (!added.empty() && disks_[id]->is_device()) co_await redo_->append(std::move(batch));
+    std::map<VolumeId, RangeSet> added;  // A device may hold anything beyond the volume's old end.
+    for (const VolumeId id : following_) {
+      if (disks_[id]->is_device())
+        added[id].add(Range::between(base_->volumes().at(id).size, volumes_.at(id).size));
     }
+    BatchTarget later;
+    later.use = [&](RedoBatch batch) -> Task<> {
+      for (auto& [id, rest] : added) {
+        for (const Range& range : batch.changed_in(id)) rest.remove(range);
+      }
+      co_await note_replaced(batch, disks_);
+      co_await redo_->append(std::move(batch));
+    };
     bool has_listed = following_.empty();
     const auto list = [&](ExtentSink sink) -> Task<> {
       if (!following_.empty()) co_await list_changes(sink);
@@ -420,6 +433,11 @@ class Step {
     };
     try {
       result_.moved_bytes += co_await fetch(target_, later, {.list_parts = list});
+      RedoBatch last;
+      for (const auto& [id, rest] : added) {
+        for (const Range& range : rest.parts_in({0, kMaxVolumeSize})) last.zeros.emplace_back(id, range);
+      }
+      if (!last.zeros.empty()) co_await later.use(std::move(last));
       co_return;
     } catch (const Error& error) {
       if (!is_gone(error) || has_listed) throw;
@@ -506,6 +524,10 @@ class Step {
   std::map<VolumeId, DiskStamp> found_;
   std::set<VolumeId> as_left_;  // They hold the note's moment.
   std::map<VolumeId, UnfinishedCopy> copies_;
+
+  // The devices among them, which another machine may write at any time, with the moments of earlier tries.
+  std::map<VolumeId, std::vector<std::unique_ptr<Moment>>> copied_from_;
+
   std::map<VolumeId, uint64_t> saved_from_;  // History has what lies before that offset.
   std::list<SavedBytes> saving_;
   std::map<std::string, std::string> renames_;

@@ -290,28 +290,97 @@ TEST(StandbySafety, SavesAnotherMachinesWriteToADeviceWhoseMomentHasExpired) {
   simulate(body, {.keep_all = 1s, .keep = {}});
 }
 
-// The other machine writes once the step has checked the device, or else just before that step.
+// The device holds a moment, and the next step will write the page at 1 MiB.
+Task<> prepare_step_on_a_device(Sites& sites) {
+  co_await sites.begin();
+  co_await sites.folder.put("v.img", zeros(kVolume), true);
+  co_await sites.catch_up();
+  co_await sites.host.make(make_write(kMiB, unique_bytes(sites.estate.world, 4 * kKiB)));
+  co_await sites.estate.ship();
+}
+
+Task<> until_note(Sites& sites, std::function<bool(const standby::StandbyNote&)> is_due) {
+  while (!is_due(standby::decode_note((co_await sites.folder.disk.load(standby::kNoteFile)).value())))
+    co_await sleep_for(10us);
+}
+
+TEST(StandbySafety, StopsAStepAtAWriteThatAnotherMachineHasMadeSinceItsCheck) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await prepare_step_on_a_device(sites);
+    const Bytes used = with_text(co_await sites.folder.content("v.img"), kMiB, "mine");
+    Scope other;
+    other.spawn([&]() -> Task<> {
+      co_await until_note(sites, [](const auto& note) { return note.disks.at("v").changes.empty(); });
+      co_await sites.folder.change_unseen("v.img", kMiB, Bytes(std::string("mine")));
+    });
+    for (int tries = 0; tries < 2; ++tries) {
+      const standby::GroupStatus status = co_await sites.catch_up();
+      EXPECT_FALSE(status.held);
+      EXPECT_THAT(status.trouble ? status.trouble->what() : "",
+                  HasSubstr("another program has written v.img"));
+      EXPECT_TRUE(co_await sites.holds(used));
+    }
+    const standby::GroupStatus status = co_await sites.catch_up({.takes_back = true});
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_TRUE(co_await sites.with_saved(status) == used);
+  });
+}
+
+TEST(StandbySafety, SavesWhatAnotherMachineWroteWhileAStepWasCutShort) {
+  for (const bool is_written : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      Sites sites(estate);
+      co_await prepare_step_on_a_device(sites);
+      co_await sites.with_service({}, [&](standby::Service& service) -> Task<> {
+        service.start();
+        co_await until_note(sites, [](const auto& note) { return note.pending.has_value(); });
+      });
+      co_await sleep_for(1s);
+      if (is_written) co_await sites.folder.change_unseen("v.img", kMiB, Bytes(std::string("mine")));
+      EXPECT_TRUE(co_await sites.folder.finish());
+      EXPECT_TRUE(co_await sites.is_current());
+      std::string saved;
+      for (const std::string& name : sites.folder.names()) {
+        if (name.ends_with(".saved")) saved = (co_await sites.folder.content(name)).text().substr(kMiB, 4);
+      }
+      EXPECT_EQ(saved, is_written ? "mine" : "");
+    });
+  }
+}
+
+TEST(StandbySafety, StopsAFirstCopyAtAnotherMachinesWrite) {
+  for (const bool is_resumed : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      Sites sites(estate);
+      co_await sites.begin();
+      co_await sites.folder.put("v.img", zeros(kVolume), true);
+      if (is_resumed) co_await interrupt_first_copy(sites, true);
+      Scope other;
+      other.spawn([&]() -> Task<> {
+        while (!co_await sites.folder.disk.load(standby::kNoteFile)) co_await sleep_for(10us);
+        co_await sites.folder.change_unseen("v.img", kVolume - 4, Bytes(std::string("mine")));
+      });
+      const std::string refusal = co_await sites.refusal();
+      EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+      EXPECT_EQ((co_await sites.folder.content("v.img")).text().substr(kVolume - 4), "mine");
+    });
+  }
+}
+
+// Another machine writes zeros, or else text, where a first copy has not been.
 TEST(KnownIssue, StandbyOverwritesUnseenWrites) {
-  expect_known_issue("is_kept", [](bool is_in_step) {
+  expect_known_issue("is_kept", [](bool are_zeros) {
     const auto body = [&](Estate& estate) -> Task<> {
       Sites sites(estate);
       co_await sites.begin();
       co_await sites.folder.put("v.img", zeros(kVolume), true);
+      co_await interrupt_first_copy(sites, false);
+      const Bytes written = are_zeros ? zeros(64) : Bytes(std::string(64, 'x'));
+      const size_t offset = (co_await sites.folder.content("v.img")).text().find(zeros(64).text());
+      co_await sites.folder.change_unseen("v.img", offset, written);
       co_await sites.catch_up();
-      co_await sites.host.make(make_write(kMiB, unique_bytes(estate.world, 4 * kKiB)));
-      co_await estate.ship();
-      Scope other;
-      other.spawn([&]() -> Task<> {
-        for (bool is_due = !is_in_step; !is_due; co_await sleep_for(10us)) {
-          const std::optional<Bytes> note = co_await sites.folder.disk.load(standby::kNoteFile);
-          is_due = standby::decode_note(note.value()).disks.at("v").changes.empty();
-        }
-        co_await sites.folder.change_unseen("v.img", kMiB, Bytes(std::string("mine")));
-      });
-      const standby::GroupStatus status = co_await sites.catch_up();
-      co_await other.join();
-      const bool is_kept = (co_await sites.folder.content("v.img")).text().substr(kMiB, 4) == "mine" ||
-                           !status.sum.saved.empty();
+      const bool is_kept = (co_await sites.folder.content("v.img")).slice(offset, 64) == written;
       EXPECT_TRUE(is_kept);
     };
     simulate(body, {}, 1);
@@ -372,6 +441,7 @@ TEST(StandbySafety, SavesWhatADeviceHadBeyondTheEndOfAVolumeThatGrows) {
     co_await sites.folder.put("v.img", old, true);
     co_await sites.catch_up();
     co_await estate.order({.kind = OrderKind::kResize, .size = old.size()});
+    co_await sites.host.make(make_write(kVolume + kKiB, unique_bytes(estate.world, kKiB)));
     co_await estate.ship();
     const standby::GroupStatus status = co_await sites.catch_up();
     EXPECT_TRUE(co_await sites.is_current());
