@@ -33,6 +33,12 @@ for ignored in (signal.SIGHUP, signal.SIGINT):
     if signal.getsignal(ignored) == signal.SIG_IGN:
         ctypes.CDLL(None).signal(ignored, None)
 
+# Each takes one worker for three minutes or more.
+SLOW_FILES = {
+    *("attention", "collection", "etcd_members", "fill", "mirror", "object_lock", "recover", "restore"),
+    *("restore_many", "revocation", "standby", "store_outages"),
+}
+
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
@@ -40,7 +46,9 @@ def pytest_collection_modifyitems(items):
 
     def turn(item):
         mark = item.get_closest_marker("long")
-        return 2 if not mark else 0 if mark.kwargs.get("first") else 1
+        if mark:
+            return 0 if mark.kwargs.get("first") else 1
+        return 2 if item.path.stem.removeprefix("test_") in SLOW_FILES else 3
 
     items.sort(key=turn)
     for item in items:
