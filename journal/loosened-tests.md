@@ -669,6 +669,8 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `OriginChange.OneVolumeGoesBackAlone...` | Beside a running splitter it names the volume alone. Naming the group there was the bug |
 | `test_a_cluster_that_is_cut_off...` | It asked that a bookmark in a bypass warns. It now asks that this is refused, and judges that time instead |
 | The simulator's `check_doubts` | It no longer excuses a stretch for holding no write, for a `gap` group or for a stopped node. One host's absence excuses only its own volumes. An absence now also counts if the splitter had not yet served, which the stopped node had covered in seed 290 |
+| The cases `bypassed-moments-are-served`, `console-drops-a-bookmarks-warning`, `console-restores-a-bookmark-in-a-gap`, `clock-step-stretches-a-promise-over-a-bypass` | Their bookmark is now refused when it is made. The first three make it with `--at` and `--unproven`, and judge it as before. The last takes that refusal as right |
+| The case `bypassed-sibling-that-only-attached-is-not-held` | Its restarted splitter waits for the nodes. The verdict is the same |
 
 ## One writer over TCP, and the stores that are refused
 

@@ -39,11 +39,12 @@ def scenario():
         lab.write("h", "g/a", 0, second := os.urandom(4 * MiB))
         host.kill()
         host.wait()
-        host = lab.protect("h", "--copy-rate", "500KB/s", *volumes)
+        host = lab.protect("h", "--copy-rate", "500KB/s", *volumes, wait=False)
+        time.sleep(2)
         slow_down(lab, host)
         lab.signal(signal.SIGCONT, *lab.nodes)
         for _ in range(400):
-            if "g/a is protected" in lab.log("h").partition("starting alone")[2]:
+            if lab.log("h").count("g/a is protected") > 1:
                 break
             time.sleep(0.1)
         time.sleep(3)

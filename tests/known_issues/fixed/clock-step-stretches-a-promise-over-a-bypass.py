@@ -34,7 +34,10 @@ def scenario():
         lab.varve("bypass", "--state", lab.dir / "h.state", "--yes")
         lab.write("h", "g/v", 0, b"2" * 4096)
         time.sleep(3)
-        lab.varve("bookmark", "create", "g", "after")
+        made = lab.varve("bookmark", "create", "g", "after", check=False)
+        if made.returncode:
+            assert "may have acknowledged writes in a bypass" in made.stderr, made.stderr
+            return False, "the bookmark is refused"
 
         def is_wrong(from_store=False):
             code, images = lab.restore("g@after", from_store)

@@ -7,7 +7,7 @@ Right: the same verdict throughout. CONTROL=1 picks the bookmark again after the
 import os
 import time
 
-from case_lab import Lab, MiB, main
+from case_lab import Lab, MiB, main, stamp
 from console_lab import answer, log_in, open_console, pick
 
 
@@ -27,7 +27,7 @@ def scenario():
         splitter.kill()
         while lab.varve("give-up", "db1", "--yes", check=False).returncode:
             time.sleep(1)
-        lab.varve("bookmark", "create", "g", "mark")
+        lab.varve("bookmark", "create", "g", "mark", "--at", stamp(), "--unproven")
         log_in(lab, console, "g")
         first = pick(console, "mark")
         assert is_doubted(console), first

@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from case_lab import Lab, MiB, main
+from case_lab import Lab, MiB, main, stamp
 from console_lab import answer, log_in, open_console, pick
 
 
@@ -26,7 +26,7 @@ def scenario():
         splitter.send_signal(signal.SIGSTOP)
         lab.signal(signal.SIGCONT, *lab.nodes)
         log_in(lab, console, "g")
-        lab.varve("bookmark", "create", "g", "mark")
+        lab.varve("bookmark", "create", "g", "mark", "--at", stamp(), "--unproven")
         pick(console, "mark")
         splitter.send_signal(signal.SIGCONT)
         time.sleep(40)
