@@ -20,7 +20,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from subprocess import TimeoutExpired
 
@@ -32,7 +32,6 @@ from lab.harness.estate import Lab
 from lab.harness.load import ACKNOWLEDGED, Load
 from lab.harness.points import SECOND, Point, violations
 from lab.harness.programs import KiB
-from lab.promises.verdict import UNCONFIRMED
 
 RACKS = 3
 GROUPS_TO_JUDGE = 20
@@ -109,7 +108,6 @@ def start_load(lab: Lab, groups: list[str], args: argparse.Namespace) -> tuple[L
 
 @dataclass(frozen=True)
 class Kill:
-    began: int
     done: int
 
     def failover_ends(self, load: Load, group: str) -> int:
@@ -120,36 +118,24 @@ class Kill:
 
 
 def kill(lab: Lab, nodes: list[str]) -> Kill:
-    began = time.time_ns()
     lab.kill(*nodes)
-    return Kill(began, time.time_ns())
-
-
-def is_wrong(lab: Lab, point: Point, load: Load, kills: Sequence[Kill]) -> bool:
-    """In its group's failover a time may be refused as unconfirmed. It must then be one of its moments."""
-    images = lab.fresh_path("restore")
-    failovers = [(each.began, each.failover_ends(load, point.group)) for each in kills]
-    around = [(began, ended) for began, ended in failovers if began <= point.earliest <= ended]
-    result = lab.try_restore(point, images, expect=None if around else 0)
-    if result.returncode != 0:
-        if "that time is unconfirmed" not in result.stderr:
-            raise AssertionError(f"{point} is refused: {result.stderr}")
-        lab.try_restore(point, images, unproven=True, expect=0)
-        point = replace(point, earliest=around[0][0] - UNCONFIRMED, latest=around[0][1])
-    return bool(violations(point, images, [load.record]))
+    return Kill(time.time_ns())
 
 
 def count_wrong_restores(
     lab: Lab, groups: list[str], moments: list[Point], load: Load, kills: Sequence[Kill] = ()
 ) -> int:
-    """Each group among `moments` is also restored just after each of its failovers."""
+    """Each group among `moments` is also restored in and just after each of its failovers."""
     images = lab.fresh_path("restore")
     lab.varve("restore", "--all", "--at", "latest", "--to", images, timeout=900)
     primaries = [path for group in groups for path in lab.primary(f"{group}/v0").parent.iterdir()]
     differ = sum(not filecmp.cmp(p, images / p.parent.name / p.name, shallow=False) for p in primaries)
     judged = sorted({point.group for point in moments})
+    inside = [Point.at(group, each.done) for group in judged for each in kills]
     after = [Point.at(group, each.failover_ends(load, group) + 1) for group in judged for each in kills]
-    return differ + sum(is_wrong(lab, point, load, kills) for point in moments + after)
+    return differ + sum(
+        bool(violations(at, lab.restore(at), [load.record])) for at in moments + inside + after
+    )
 
 
 def main() -> int:

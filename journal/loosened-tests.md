@@ -685,3 +685,11 @@ Not yet checked.
 | Two tests of lock rules in `S3QuirksTest` | Their scripts answer two more requests |
 | `KnownIssue.ALateDeletionHits...` | Now `Mirror.ALateDeletionMisses...`. It repeats deletions after 30 minutes, the longest that a signature can last, and not at whatever time the mirror has ended |
 | `EtcdRule.AMemberThatTheRunningOnesCount...` | Nobody's word counts any more. Beside an empty fourth member, the third voter now asks the operator. A fourth with a log starts in its place |
+
+## Refused times
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| The simulator, `lab/promises`, the second checker and `bench/storm.py` no longer excuse an unconfirmed time by a node's failure. The simulator wants a wrong clock within the stretch | [While the clocks agree, no time is refused](evidence-against-labels.md). Stricter | Not yet checked |
+| `GoneBack.AfterEveryCopyHasStoodStill...` now wants a doubt after 1 s in which the copies' clocks stood still. `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill` replaces the known issue's test | [That is fixed](bugs/every-copy-reverted-is-called-exact.md#any-clock-that-went-on). Stricter | Not yet checked |
+| Frames that tests make by hand carry a time and a bound | Without them the leader asks for the host's clock first, and the tests would not reach what they check | Not yet checked |

@@ -1,5 +1,7 @@
 # A time that nothing has confirmed is not exact
 
+This rule refused right times, and has been [replaced](evidence-against-labels.md).
+
 ## The problem
 
 [Two](clock-readings.md) [passes](confirmed-labels.md) each left a remainder of the same shape: a label is stored, its check is on the way, and the leader is lost. Each made the check quicker, and a test then killed the leader sooner.

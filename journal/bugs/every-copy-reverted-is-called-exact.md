@@ -1,6 +1,6 @@
 # Moments pass for exact after every copy has gone back
 
-**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [what is left](#what-is-left).
+**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [what is left](#why-no-design-could-mend-the-rest).
 
 ## How it showed
 
@@ -32,11 +32,26 @@ We first kept the standstill's end as a time. After a leap that is put right aga
 After such a pause each running splitter vouches once. If a `slow` group's host is dead meanwhile, the group's later moments stay unproven until it returns or its volume is retired, though nothing may be lost.
 The same follows if only the leader was paused and nobody could replace it, or if another node's steady clock leaps.
 
-## What is left
+## Any clock that went on
 
-By reading: if no node is left out of the revert, and their steady clocks go back with them, no node finds a standstill. Nor does one in a revert of under 2 s. Where the clocks go back, moments pass for exact until the leader next reads another node's, which is within 1 s in a small cluster.
-`KnownIssue.NodesThatAllGoBackWithTheirClocksCastNoDoubt` shows the first.
+The first fix needed a gain of 2 s on another node, found by the next round. Three more signs count now:
+
+| Sign | From |
+| --- | --- |
+| Another node's monotonic clock has gained | 3 ms beyond the round trips |
+| A known host's clock has gained, and leads | 500 ms. A host's own small steps would cast needless doubts, and late frames never lead |
+| The store's date has gained, and leads | 2 s |
+
+Before a moment is read or shipped, the leader looks at that date and reads one node that has no copy. A whole round was weighed, but writes wait for those, and it grows with the cluster.
+
+## Why no design could mend the rest
+
+Left are a revert that no answering clock shows, and one of under 2 s after which the machines' clocks run on as if they had not gone back. The lost write's host must stay silent in both.
+
+Take the history in which the copies only stall for that long, or in the first case nothing happens to them, and the host dies just before it sends that write. Every disk, memory and clock that is left is the same. The moments of that history are sound,
+and a host's death beside a stall is an ordinary fault, so they must be served. A witness for each write outside the copies would be one more copy, which can go back too.
 
 ## Tests
 
-`GoneBack.AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches`, and `tests/known_issues/fixed/every-copy-reverted-is-called-exact.py`.
+`GoneBack.AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches`, `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill`, `GoneBack.AReaderIsToldOfAStandstillThatOnlyAnotherNodeShows`,
+`StoreClock.ShowsThatEveryNodeHasStoodStillThoughNoHostIsHeard`, and `tests/known_issues/fixed/every-copy-reverted-is-called-exact.py`.

@@ -18,3 +18,11 @@ Labelling each write by the copy's receipt would refuse nothing, but a label is 
 ## Test
 
 `KnownIssue.PausedMachineMislabelsHistoryIfThePauseIsShorterThanTheWrite`. Only the simulated world can pause a machine's clocks.
+
+## Why no design could mend the rest
+
+Let the machines that give and confirm a label be behind by d. Let messages to them from all others take d longer, and their own d less. Every message and every reading is then the same as with right clocks, for any d under the quickest trip.
+So no design places a write more sharply than messages travel, and a stall that slows all trips widens that.
+
+Labelling by a copy's receipt would only move the case to that copy's clock. What a design can do is keep the error under the write's own flight, which is the stated precision. A copy's allowance goes by the write before, so after a quick failover the error could exceed that,
+and those times were refused. The next leader now [waits instead](../evidence-against-labels.md).

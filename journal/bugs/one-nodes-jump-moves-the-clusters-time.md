@@ -51,3 +51,10 @@ Tested by `Log.ALeaderThatLeapsAndDiesMislabelsNothing`.
 
 No wrong answer is known. A leader that leaps by under a minute beside one other node, with no store to ask, keeps its time. Its log runs ahead, and those times are refused (`KnownIssue.LeaderThatLeapsBesideOneNodeAndNoStoreTakesItsLogAlong`).
 The nodes read the same as when the leader stalls while the other machine is paused.
+
+## Why no design could mend the rest
+
+This covers two nodes that answer, beside a store that gives no date. In one history the leader's machine, with its host, leaps by d. In the other the second node's machine stands still for d, while the leader's and the host's processes stall.
+All readings and messages are the same. The labels are late in the first and right in the second, so refusing is the only answer that is never wrong. The refusal is lifted if the third node returns and shows the second.
+
+It does not cover a store that gives dates. That decides from 2 s on. The turn of its second could decide smaller disputes too. That was not built: a store whose clock is off by as little as the pause would turn a needless refusal into a wrong answer.

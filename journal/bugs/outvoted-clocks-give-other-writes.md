@@ -17,11 +17,16 @@ The times are refused from the start of the lead, and are served again if the ho
 
 The price: if it is the hosts that share a wrong time server, their times are refused until it is mended, and for good if the leader changes first. Bookmarks, positions and `latest` work.
 
-## What is left
+A leader that hears only one host asks up to 32 nodes how theirs vote, at most once in 10 s, and only while its own shows such a lead. Hosts whose bounds allow both times have no vote.
+Sending every node's hosts in each ping would have cost bytes with right clocks too.
 
-A leader that hears only one host. Hosts are told apart by their credentials, and the case's three splitters had one. To that leader, nodes and a store that are 5 s fast are the same as one host that is 5 s slow: every difference between two clocks is equal.
-Refusing there would let any one host's clock take its group's times, which `StoreClock.ClearsATimeThatOnlyAWrongHostDisputes` forbids. Nodes could tell each other of their hosts, which would leave only a cluster with one host. That is not built.
+## Why no design could mend the rest
+
+Left is a cluster that hears only one host. Hosts are told apart by their credentials, and the case's three splitters have one.
+
+In one history the nodes and the store are 5 s fast. In the other they are right, that host is 5 s slow, and everything happens 5 s later. Every clock shows the same at every event, so all messages and disks are equal.
+The second is one wrong clock, which must cost no time (`StoreClock.ClearsATimeThatOnlyAWrongHostDisputes`). So the same time is served in the first.
 
 ## Test
 
-`StoreClock.DoesNotOutvoteSeveralHosts`, and `tests/known_issues/fixed/several-hosts-clocks-are-outvoted.py`. `tests/known_issues/wrong/outvoted-clocks-give-other-writes.py` has one host, and is expected to fail.
+`StoreClock.DoesNotOutvoteSeveralHosts`, `StoreClock.DoesNotOutvoteHostsThatWriteToDifferentLeaders`, and `tests/known_issues/fixed/several-hosts-clocks-are-outvoted.py`. `tests/known_issues/wrong/outvoted-clocks-give-other-writes.py` has one host, and is expected to fail.

@@ -142,3 +142,21 @@ At first every log noted it, idle or not. On slow processors rounds are late, an
 
 The price: if half of the nodes are out of reach and every copy is then lost, the times since are refused, and not only the last 2 s. A failover with a running copy did that already.
 `Log.PausedCopiesThatAreCutOffAndThenLostLeaveNoWrongTimeExact` replaces the known-issue test. The short pause [is left](exact-time-can-hold-later-writes.md).
+
+## Evidence instead of silence
+
+The last three rules refused right times after ordinary failovers, moves and power cuts. Labels are now refused only [if a clock speaks against them](../evidence-against-labels.md). The tests above still pass, since a paused machine's clock is still behind when it answers the seal.
+Copies that are destroyed answer nothing, but what outlives them was shipped. So before a catalogue the leader reads a node that has no copy, and looks at the store's date (`StoreClock.TellsTheCatalogueOfAPauseOfCopiesThatAreCutOff`).
+
+## Why no design could mend the rest
+
+Two cases are left. In both, the host is paused with the nodes, their machines lose power before another node's clock is heard, and their clocks are right again when they boot.
+
+| Paused | The power fails | Too early |
+| --- | --- | --- |
+| The leader | Before a copy has the write | That write, which nobody acknowledged. It is outside the precision only if the pause was longer than the outage |
+| Every copy, among four nodes or more | Within 2 s | The writes since, if none was read or shipped |
+
+Take the history with no pause, in which the host sends the same writes at their labels, and the outage is longer by the pause. Every disk and every clock is the same afterwards, and the other nodes saw silence for as long. That is an ordinary power cut, whose times must be served.
+
+This holds for any design that stores a write before a machine outside the pause has answered. One that waits for such an answer closes the case for that set of machines, at a message for every write, and has the same case with that machine paused too.

@@ -1,6 +1,6 @@
 # A planned move refuses some times
 
-**Found by** a model tester, with [the second checker](../second-checker.md). **State:** open.
+**Found by** a model tester, with [the second checker](../second-checker.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,6 +10,10 @@ With no fault, `group move` of a busy group left 15 ms whose times were refused 
 
 By reading: `doubt_labels()` doubts the writes that were in flight at a change of epoch, even if the old leader is alive and has handed over.
 
+## Fix
+
+The old leader's answer to the seal has its clock, and the times are refused only if that is wrong. [The options](../evidence-against-labels.md) cover a leader's death too.
+
 ## Test
 
-[The case](../../tests/known_issues/truth/planned-move-refuses-some-times.py).
+`RightClocks.APlannedMoveCostsNoTime`, and [the case](../../tests/known_issues/fixed/planned-move-refuses-some-times.py).

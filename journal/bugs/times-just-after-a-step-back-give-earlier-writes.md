@@ -32,6 +32,15 @@ One node's step can so delay a restore by a round.
 A step is still dated from the next leader's start if the old one did not log it, and the next one was not running then. By reading, so it is if that takes over more than 2 s after the clocks have caught up.
 No node knows how long the log had no leader, since only the wall clock ran through that time. Refusing back to an assumed longest outage would take right times, and would still miss a longer one.
 
+## Why no design could mend the rest
+
+The log ends at the label E, and the nodes start again when their clocks show E - 10 s. In one history the clocks were right, the outage was short, and they came back about 10 s slow. In the other they were 20 s fast, were mended at E, and the outage took 10 s.
+If the host was down too, no monotonic clock ran through it, and the store's date decides nothing. So the two leave the same disks and readings.
+
+The time E - 15 s is sound in the first, and must be served. In the second it gives earlier writes, as does every time before it, by the same 20 s. Those are the limit of most nodes that are wrong with every outside clock that answers.
+
+A host that ran on could tell the size of the step, and so widen the refusal by the outage. It could not tell which side was right. So that would refuse more sound times in the first history, and leave all earlier ones as wrong in the second.
+
 ## Test
 
 `Log.TimesAreRefusedFromAStepAndNotFromWhenItIsNoticed`, and `tests/known_issues/fixed/times-just-after-a-step-back-give-earlier-writes.py`. `Log.ATimeHasNoVerdictWhileAStepIsUnnoticed`. `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` is expected to fail.

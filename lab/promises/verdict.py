@@ -27,7 +27,6 @@ LONGEST_LAG = 300
 LONGEST_COLLECTION = 300
 LONGEST_BACKLOG = 180
 LONGEST_COMPARISON = 600
-UNCONFIRMED = 2 * SECOND  # so long before a leader's loss, its labels may be
 # A restore mostly waits for the slow store.
 RESTORES_AT_ONCE = min(max(12, 3 * len(os.sched_getaffinity(0))), 48)
 
@@ -230,14 +229,11 @@ class Verdict:
             return ""
         if restore.exit_code == NOT_RETAINED and self.may_have_expired(restore):
             return ""
-        labelled, point = self.clocks.there(restore.point), self.clocks.here(restore.point)
+        labelled = self.clocks.there(restore.point)
         if restore.exit_code == IN_GAP and any(
             start < labelled.latest and labelled.earliest < end for start, end in self.doubts[restore.group]
         ):
             return ""
-        if restore.exit_code == NOT_RETAINED and "that time is unconfirmed" in restore.message:
-            around = self.faults_between(point.earliest - UNCONFIRMED, point.latest + UNCONFIRMED)
-            return "" if around else f"no fault explains it: {restore.message}"
         if restore.exit_code == IN_GAP and not healthy and self.may_await_a_comparison(restore):
             return ""
         # While a host is away, nobody knows yet whether it has a gap to report.

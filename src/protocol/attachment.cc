@@ -118,6 +118,7 @@ Task<Location> Attachment::stream_to(Location at) {
   ended_ = {};
   sent_ = progress_.saved;
   in_flight_ = 0;
+  lead_at_most_ = WritesFrame{}.lead_at_most;  // Another leader's answer says nothing of this one's clock.
   channel_.emplace(cluster_.paths(), at.leader, static_cast<Channel::Listener&>(*this));
   const Defer close([this] { channel_.reset(); });
   ask();
@@ -189,6 +190,8 @@ void Attachment::send_unsent() {
 void Attachment::on_answer(const FrameBody& answer) {
   const auto& reply = std::get<WriteReply>(answer);
   lead_at_most_ = runtime().wall_time() - reply.time;
+  if (reply.position == Position{})
+    return ask();  // It only tells the time, and the leader waits for that bound.
   quiet_since_ = now();
   has_asked_ = false;
   if (reply.saved < progress_.saved ||

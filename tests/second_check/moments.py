@@ -72,7 +72,8 @@ def is_excused(record, image, error, doubt):
             e for e in record.downs(record.setup["nodes"]) if image["named"] < e["began"] < image["ended"]
         ]
         if doubt in CLOCKS.values():
-            return near(since, time, 3 * S, 0) or image["why"] == "protected" and record.mistimed(time)
+            is_lost = near(since, time, 3 * S, 0) and record.may_stay_unplaced(time)
+            return is_lost or image["why"] == "protected" and record.mistimed(time)
         return code == 4 and near(
             [e for e in record.upsets(group) if e["at"] > image["named"]], time, RECOVERY, 0
         )

@@ -203,7 +203,5 @@ class Record:
         return group not in NO_BYPASS and near(causes, time, 3 * S, 3 * S)
 
     def may_stay_unplaced(self, time):
-        """A time may be refused around a clock's step, or a node's failure."""
-        causes = self.downs(self.setup["nodes"]) + self.faults("clock_", "node_added")
-        is_lost = near(self.faults("loss_two", "loss_wiped", "loss_old", "site_"), time, 15 * S, 0)
-        return self.mistimed(time) or is_lost or near(causes, time, 3 * S, 15 * S)
+        """A time may be refused only around a clock's step."""
+        return self.mistimed(time) or near(self.faults("clock_"), time, 3 * S, 15 * S)

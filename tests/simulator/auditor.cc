@@ -244,7 +244,7 @@ Task<> Auditor::check_reported_lag() {
   const std::string_view why = error ? error->what() : "";
   const bool is_mistimed =
       (may_refuse(estate_, group_.name, target.window) && why.starts_with("the nodes' clocks stepped")) ||
-      why.starts_with("that time is unconfirmed");
+      (!estate_.excuses.wrong_clocks.empty() && why.starts_with("that time is unconfirmed"));
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
               ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
@@ -409,6 +409,13 @@ void Auditor::check_doubts() const {
 }
 
 void Auditor::check_outages() const {
+  for (const Outage& times : unconfirmed_times(final_)) {
+    const Window lost{times.from, times.to.value_or(Timestamp::max())};
+    const bool is_a_late_write = lost.to == lost.from + 2ns && is_inside(final_.unproven, lost.from);
+    require(is_a_late_write || estate_.plan.wild_clocks ||
+                !intersect(estate_.excuses.wrong_clocks, {lost}).empty(),
+            "{} calls the times {} unconfirmed, though every clock was right", group_.name, describe({lost}));
+  }
   for (const Outage& times : unplaced_times(final_)) {
     const Window lost{std::max(times.from, final_.first_point.value_or(times.from)),
                       times.to.value_or(Timestamp::max())};

@@ -106,6 +106,8 @@ struct Excuses {
 
   Windows failing_reads;  // Of a disk or of the store.
 
+  Windows wrong_clocks;  // Of any machine. Outside these, no time may be unconfirmed.
+
   // A clock was wrong while a second node was down, or messages were held up. Only these times may be
   // refused.
   Windows too_few_clocks;

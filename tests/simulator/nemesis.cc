@@ -11,6 +11,7 @@
 namespace varve::sim {
 
 constexpr Duration kClocksAreReadWithin = 2s;  // By nodes that reach each other.
+constexpr Duration kHostsAreForgottenWithin = 10s;
 
 Nemesis::Nemesis(Estate& estate, std::deque<HostMachine>& hosts)
     : estate_(estate), world_(estate.world), hosts_(hosts), first_victim_(any_node()) {}
@@ -395,10 +396,13 @@ Task<> Nemesis::stand_still() {
 Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error, Machine* with) {
   machine.process.shift_wall_clock(error);
   if (with != nullptr) with->process.shift_wall_clock(error);
+  const size_t spell = estate_.excuses.wrong_clocks.size();
+  estate_.excuses.wrong_clocks.push_back({world_.true_time()});
   co_await linger();
   spdlog::info("FAULT ENDS: the clock of {} is mended", machine.name());
   machine.process.shift_wall_clock(-error);
   if (with != nullptr) with->process.shift_wall_clock(-error);
+  estate_.excuses.wrong_clocks[spell].to = world_.true_time() + kHostsAreForgottenWithin;
   co_await sleep_for(kClocksAreReadWithin);
   wrong_clock_ = nullptr;
 }
@@ -407,6 +411,7 @@ Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error, Machine* wit
 Task<> Nemesis::jump_minority_of_clocks() {
   const Duration jump = spread(world_, 2s, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clocks of {} nodes jump {} s", estate_.plan.wrong_clocks, to_seconds(jump));
+  estate_.excuses.wrong_clocks.push_back({world_.true_time()});
   for (size_t i = 0; i < estate_.plan.wrong_clocks; ++i)
     std::next(estate_.nodes.begin(), static_cast<ptrdiff_t>(i))->process.shift_wall_clock(jump);
   co_return;

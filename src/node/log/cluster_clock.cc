@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/util/units.h"
+#include "node/log/middle_clock.h"
 #include "protocol/health.h"
 #include "stored/format/clock_readings.h"
 
@@ -17,9 +18,6 @@ constexpr Duration kPauseForEachNode = 80ms;
 constexpr Duration kLeastPause = 1s;
 constexpr size_t kReadingsAtOnce = 32;
 constexpr Duration kLongestUsefulReading = 500ms;
-
-// This close to the others, a node's own clock is the best that it can know.
-constexpr Duration kAgreement = 1ms;
 
 // A node that has just started waits for most nodes to agree this well, and then goes by those that answer.
 // The more nodes there are, the longer they take to come back from a power cut.
@@ -33,8 +31,11 @@ constexpr Duration kWakeEvery = 250ms;
 constexpr Duration kShortestLeap = 3 * kWakeEvery;
 constexpr Duration kLongLeap = 1min;
 
-// No machine goes back to a snapshot in less.
+// A shorter stall is taken for load, unless another clock has gained meanwhile.
 constexpr Duration kShortestStandstill = 2s;
+
+// Readers and shippers wait for it.
+constexpr Duration kOutsiderPatience = 100ms;
 
 // So that a host whose clock races cannot hold writes up.
 constexpr Duration kBetweenFalseAlarms = 10s;
@@ -48,12 +49,6 @@ Duration own_offset() {
   }
 }
 
-// The two in the middle, which are the same for an odd count.
-std::pair<Duration, Duration> medians_of(std::vector<Duration> offsets) {
-  std::ranges::sort(offsets);
-  return {offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]};
-}
-
 std::vector<Duration> offsets_in(const auto& round) {
   std::vector<Duration> offsets;
   for (const auto& [node, peer] : round) offsets.push_back(peer.offset);
@@ -63,22 +58,6 @@ std::vector<Duration> offsets_in(const auto& round) {
 size_t count_near(const auto& round, Duration offset, Duration distance) {
   return std::ranges::count_if(
       round, [&](const auto& peer) { return abs(peer.second.offset - offset) <= distance; });
-}
-
-// Beside many wrong clocks the median is the outermost of the right ones, which is often a guess at one that
-// answered slowly. If most clocks rule it out, the nearest of `offsets` that most allow takes its place.
-Duration nearest_that_most_allow(Duration median, std::vector<Duration> offsets,
-                                 const std::vector<LeadBounds>& clocks) {
-  std::ranges::sort(offsets, {}, [&](Duration offset) { return std::pair(abs(offset - median), offset); });
-  for (const Duration slack : {Duration{}, kAgreement}) {
-    for (const Duration offset : offsets) {
-      const size_t allowing = std::ranges::count_if(clocks, [&](const LeadBounds& clock) {
-        return clock.least - slack <= offset && offset <= clock.most + slack;
-      });
-      if (allowing * 2 > clocks.size()) return offset;
-    }
-  }
-  return median;
 }
 
 }  // namespace
@@ -94,7 +73,6 @@ ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, 
   tasks_.spawn(run());
   tasks_.spawn(watch());
   tasks_.spawn(follow_outside());
-  if (store_ != nullptr) tasks_.spawn(ask_about_slow_frames());
 }
 
 bool ClusterClock::is_checked() const { return answered_ == alarms_ && now() - awake_ <= kShortestLeap; }
@@ -108,16 +86,19 @@ Task<> ClusterClock::wait_until_checked() {
 Task<> ClusterClock::watch() {
   while (true) {
     co_await sleep_for(kWakeEvery);
+    watch_store();
     const Duration asleep = now() - std::exchange(awake_, now());
     if (asleep <= kShortestLeap) continue;
     has_time_ &= asleep <= kLongLeap;
     has_leapt_ = true;
-    if (asleep > kShortestStandstill) standstill_ = {time() - asleep, now()};
+    if (asleep > kShortestStandstill) note_standstill(now() - asleep);
     upset_at_ = now();
     hosts_.forget();
     raise_alarm();
   }
 }
+
+void ClusterClock::note_standstill(Instant after) { standstill_ = {time() - (now() - after), now()}; }
 
 void ClusterClock::raise_alarm() {
   ++alarms_;
@@ -126,7 +107,11 @@ void ClusterClock::raise_alarm() {
 
 void ClusterClock::hear(const std::string& host, Timestamp sent, Duration lead_at_most) {
   const Duration limit = offset_ + std::clamp<Duration>(lead_at_most, -24h, 24h);
-  const Duration gain = hosts_.hear(host, offset_of(sent, now()), limit, offset_);
+  const Duration offset = offset_of(sent, now());
+  const std::optional<Instant> heard =
+      offset - offset_ > kHostResolution ? hosts_.last_heard(host) : std::nullopt;
+  const Duration gain = hosts_.hear(host, offset, limit, offset_);
+  if (heard && gain > kHostResolution) note_standstill(*heard);
   if (hosts_.has_news()) weigh_objection();
   if (gain <= kTimeTolerance + margin_) return;
   Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
@@ -143,7 +128,9 @@ void ClusterClock::hear_copy(const NodeName& node, Timestamp label, Timestamp an
   const bool is_ahead = label > heard;
   const LeadBounds lead{answered - heard, answered - (is_ahead ? Timestamp{} : label)};
   const auto odd = odd_copies_.find(node);
-  if (rules_out(lead, odd == odd_copies_.end() ? 0s : odd->second - offset_)) {
+  const auto peer = peers_.find(node);
+  const Duration skew = peer == peers_.end() ? 0s : peer->second.skew;
+  if (rules_out(lead, odd == odd_copies_.end() ? skew : odd->second - offset_)) {
     odd_copies_[node] = offset_ + std::clamp<Duration>(0s, lead.least, lead.most);
     raise_alarm();
   } else if (!is_ahead && answered_ == alarms_) {
@@ -172,16 +159,20 @@ Task<> ClusterClock::run() {
     const uint64_t version = reading_.version;
     const Timestamp began = time();
     const std::vector<NodeName> nodes = directory_.sample(SIZE_MAX);
-    const Round round = co_await read_clocks(nodes);
+    Round round = co_await read_clocks(nodes);
     const size_t listed = std::max(nodes.size(), round.size());
     const Duration median = medians_of(offsets_in(round)).first;
     backed_by_most_ |= round.size() > 1 && count_near(round, median, kRoughAgreement) * 2 > listed;
     const Duration patience = std::min(static_cast<int>(listed) * kWaitForEachNode, kLongestWait);
     if (round.size() > 1 && (backed_by_most_ || round.size() == listed || now() - started_ >= patience)) {
       const Duration offset = offset_;
+      follow_skew(round, listed);
       co_await compare(round, listed);
-      if (count_near(round, offset_, kTimeTolerance + margin_) * 2 > listed)
-        borne_out_ = began + (offset_ - offset);
+      const size_t agreeing = count_near(round, offset_, kTimeTolerance + margin_);
+      if (agreeing * 2 > listed) borne_out_ = began + (offset_ - offset);
+      note_skews(round, agreeing * 2 > listed);
+      is_behind_store_ &= agreeing * 2 <= listed || alarms != alarms_;
+      is_contested_ = agreeing * 2 <= listed && agreeing < round.size();
       if (version == reading_.version) {
         confirmed_ = began;
         has_parted_ &= dispute_ != 0s;
@@ -192,7 +183,7 @@ Task<> ClusterClock::run() {
           if (abs(peer.offset - offset_) <= kTimeTolerance) odd_copies_.erase(node);
         }
       }
-      odd_copies_[self_] = round.at(self_).offset;  // So that unjudged_after() sees it step.
+      odd_copies_[self_] = peers_.at(self_).offset;  // So that unjudged_after() sees it step.
       note_outside();
       weigh_objection();
       compared_.notify();
@@ -215,16 +206,35 @@ std::optional<Timestamp> ClusterClock::overdue_since() const {
 }
 
 // One round speaks for all the logs of a lost leader.
-Task<std::optional<Timestamp>> ClusterClock::unconfirmed_since(Timestamp label) {
+Task<> ClusterClock::compare_after(Timestamp label) {
   label = std::min(label, time());  // A log may be ahead of the clock.
   co_await wait_until_checked();
-  if (borne_out_ < label) {
-    raise_alarm();
-    co_await wait_until_checked();
-  }
-  if (last_pause_ && last_pause_->from < label && label - time_to_notice() < last_pause_->to)
-    co_return last_pause_->from;
-  co_return borne_out_ < label ? std::optional(borne_out_) : std::nullopt;
+  if (borne_out_ >= label) co_return;
+  raise_alarm();
+  co_await wait_until_checked();
+}
+
+ClockWord ClusterClock::word() const {
+  return {time(),     margin_ + widest_skew(), runtime().wall_time(), time() - (now() - started_), borne_out_,
+          last_pause_};
+}
+
+// A node that has restarted has a new time, but its machine's clock may still show the error.
+std::optional<Timestamp> ClusterClock::wrong_since(const HeardClock& heard, Timestamp label,
+                                                   Timestamp fallback) const {
+  const auto& [word, asked, answered] = heard;
+  label = std::min(label, std::clamp(word.time, Timestamp{}, kLatestClock));
+  if (const auto& pause = word.last_pause;
+      pause && pause->from < label && label - time_to_notice() < pause->to)
+    return pause->from;
+  const bool has_restarted = word.started > label;
+  const Timestamp read = has_restarted ? word.wall_time : word.time;
+  const Duration margin = has_restarted
+                              ? kOrdinarySkew
+                              : std::clamp<Duration>(word.margin, 0s, kLongestUsefulReading) + widest_skew();
+  const LeadBounds offset{offset_of(read, answered) - margin, offset_of(read, asked) + margin};
+  if (!is_contested_ && !rules_out(offset, offset_)) return std::nullopt;
+  return has_restarted ? fallback : word.borne_out;
 }
 
 Task<bool> ClusterClock::has_run_since(Timestamp label) {
@@ -243,6 +253,30 @@ std::optional<Timestamp> ClusterClock::standstill_since(Timestamp label) const {
                                                                         : std::nullopt;
 }
 
+// It leaves `peers_` to the rounds, which must see that gain for themselves.
+Task<> ClusterClock::ask_outsider(std::vector<NodeName> copies) {
+  watch_store();
+  std::vector<NodeName> others;
+  for (const auto& [node, peer] : peers_) {
+    if (node != self_ && std::ranges::count(copies, node) == 0 && now() - peer.read_at < time_to_notice())
+      others.push_back(node);
+  }
+  if (others.empty()) co_return;
+  const NodeName node = others[runtime().random() % others.size()];
+  const Peer known = peers_.at(node);
+  try {
+    const NodeHealth health =
+        co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kOutsiderPatience);
+    const Duration steady = offset_of(Timestamp(health.steady_time), now());
+    if (health.life != known.life ||
+        steady - (known.offset - known.over_steady) <= kTimeTolerance + known.round_trip)
+      co_return;
+    note_standstill(known.read_at - known.round_trip);
+    raise_alarm();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): silence shows nothing.
+  }
+}
+
 // Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
 //
 // In a dispute, an answer so slow that it fits both sides bears out neither, and counts as silence.
@@ -250,7 +284,7 @@ Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes)
   std::erase(nodes, self_);
   Round round;
   const Duration own = own_offset();
-  round[self_] = update(self_, {.offset = own, .over_steady = own}, own);
+  round[self_] = update(self_, {.offset = own, .over_steady = own}, own).without_skew(offset_);
   Round undecided;  // Each with the other side's time.
   Signal answered;
   const auto read = [&](size_t index) -> Task<> {
@@ -262,13 +296,13 @@ Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes)
                       offset_of(health.wall_time, Instant(health.steady_time))};
       if (peer.round_trip > kLongestUsefulReading) co_return;
       const Duration earliest = peer.offset - peer.round_trip;
-      const Peer known = update(nodes[index], peer, earliest);
+      const Peer known = update(nodes[index], peer, earliest).without_skew(offset_);
       for (const Duration lead : {reading_.least, reading_.most}) {
         const Duration rival = offset_ + lead;
         if (lead == 0s || rival < earliest || rival > peer.offset) continue;
         if (abs(known.offset - offset_) > kTimeTolerance + margin_) continue;
         undecided[nodes[index]] = {
-            .offset = rival, .round_trip = peer.round_trip, .possible = {rival, rival}};
+            .offset = rival, .round_trip = peer.round_trip, .possible = {rival, rival}, .is_undecided = true};
         co_return;
       }
       round[nodes[index]] = known;
@@ -296,6 +330,7 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
   const std::array guesses{is_new ? offset_ : peer.offset, offset_, peers_.at(self_).offset};
   const auto guess = std::ranges::find_if(guesses, is_possible);
   read.possible = {earliest, read.offset};
+  read.steady = {earliest - read.over_steady, read.offset - read.over_steady};
   read.offset = guess != guesses.end() ? *guess : std::clamp(offset_, earliest, read.offset);
   if (!is_new && peer.life == read.life) {
     const Duration moved = read.offset - read.over_steady - (peer.offset - peer.over_steady);
@@ -305,7 +340,8 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
     const bool has_parted = abs(moved) > kTimeTolerance + unknown;
     has_parted_ |= has_parted;
     if (has_parted) upset_at_ = now();
-    if (moved > kShortestStandstill + unknown) standstill_ = {confirmed_, now()};
+    if (moved > kTimeTolerance + peer.round_trip + read.round_trip) standstill_ = {confirmed_, now()};
+    read.follow(peer);
     read.keeps_pace = peer.keeps_pace && !has_parted && node != self_;
   }
   return peer = read;

@@ -1,16 +1,23 @@
 // The time that labels records: the median of the nodes' wall clocks, carried between rounds of readings on
 // the monotonic clock. It judges no label. It says what the clocks read, and logs keep that for their readers
-// (stored/format/clock_readings.h). outside_clocks.cc has the store's and the hosts' part. See
-// docs/design/time.md.
+// (stored/format/clock_readings.h). outside_clocks.cc has the store's and the hosts' part, and clock_skew.cc
+// what is no fault. See docs/design/time.md.
 #pragma once
 
 #include "clients/net/rpc.h"
 #include "clients/s3/object_store.h"
 #include "node/log/host_clocks.h"
+#include "node/log/peer_messages.h"
 #include "protocol/directory.h"
 #include "stored/format/group_state.h"
 
 namespace varve {
+
+struct HeardClock {
+  ClockWord word;
+  Instant asked;
+  Instant answered;
+};
 
 class ClusterClock {
  public:
@@ -50,7 +57,7 @@ class ClusterClock {
   ClockReading read_for(const GroupState& log, Timestamp time) const;
 
   // What `log` must have as its `unconfirmed_after` before its next record. It is set while the hosts object
-  // to this clock, and the store has not spoken on that.
+  // to this clock, and the store has not spoken on that. Or while the store does, and most nodes have not.
   std::optional<Timestamp> unconfirmed_after(const GroupState& log) const;
 
   // A node that reaches the others finds a pause of its own within this time.
@@ -59,17 +66,28 @@ class ClusterClock {
   // When most nodes last bore this clock out, if that is longer ago.
   std::optional<Timestamp> overdue_since() const;
 
-  // For a log of which this process was a copy, and whose last write has that label. Nothing, if most nodes
-  // have shown since that this machine had not just been paused. Otherwise when they last bore its time out.
-  Task<std::optional<Timestamp>> unconfirmed_since(Timestamp label);
+  // Reads the other nodes, unless most have borne this clock out since `label`.
+  Task<> compare_after(Timestamp label);
+
+  ClockWord word() const;
+
+  // If the clock that gave that word is wrong, or was at `label`: when it was last known to be right. That is
+  // `fallback` if its node has restarted since.
+  std::optional<Timestamp> wrong_since(const HeardClock& heard, Timestamp label, Timestamp fallback) const;
 
   // Whether most nodes show that this machine has neither stood still nor leapt since `label`. Going back to
   // a snapshot with its memory does the one or the other.
   Task<bool> has_run_since(Timestamp label);
 
-  // If this machine has stood still since `label`, for long enough to have gone back to a snapshot with its
-  // memory: a time from before that.
+  // If this machine may have gone back to a snapshot with its memory since `label`: a time from before that.
+  // Another clock has then gained on its own, or it has not run for seconds.
   std::optional<Timestamp> standstill_since(Timestamp label) const;
+
+  // Looks for such a gain now, in the store's last date and on one node that is not among `copies`.
+  Task<> ask_outsider(std::vector<NodeName> copies);
+
+  // See HostVotesRequest.
+  std::map<std::string, bool> host_votes(Duration lead) const;
 
   // Notified after each round.
   Signal& compared() { return compared_; }
@@ -86,6 +104,14 @@ class ClusterClock {
     Duration over_steady{};   // From its own monotonic clock. Only a step changes that.
     bool keeps_pace = false;  // That monotonic clock has run evenly with ours.
     LeadBounds possible;      // The offsets that the last round trip leaves open.
+    LeadBounds steady;        // The same for its monotonic clock, by the earlier round trips too.
+    Instant read_at = now();
+    Duration skew{};                    // Its lead over the cluster's time, when it last agreed.
+    std::optional<Instant> changed_at;  // It has stepped or parted from ours since.
+    bool is_undecided = false;          // It only stands for the other side of a dispute.
+
+    void follow(const Peer& before);
+    Peer without_skew(Duration time) const;
   };
   using Round = std::map<NodeName, Peer>;
 
@@ -109,12 +135,24 @@ class ClusterClock {
     Instant noticed;
   };
 
+  struct StoreClock {
+    Duration greatest{};  // Its greatest recent offset,
+    Instant greatest_at;  // and when that was read.
+    Instant read_at;
+  };
+
   Task<> run();
   Duration between_rounds() const;
   void raise_alarm();
   Task<> watch();
+  void watch_store();
+  void note_standstill(Instant after);
+  Task<bool> do_hosts_share(Duration lead);
   Task<Round> read_clocks(std::vector<NodeName> nodes);
   Peer update(const NodeName& node, Peer read, Duration earliest);
+  void follow_skew(Round& round, size_t listed);
+  void note_skews(const Round& round, bool is_borne_out);
+  Duration widest_skew() const;
   Task<> compare(Round round, size_t listed);
   Task<std::optional<LeadBounds>> ask_store();
   Task<> follow_outside();
@@ -129,7 +167,6 @@ class ClusterClock {
   void note_outside();
   void weigh_objection();
   void note_verdict(Duration lead);
-  Task<> ask_about_slow_frames();
 
   NodeName self_;
   Directory& directory_;
@@ -149,10 +186,13 @@ class ClusterClock {
   std::map<std::string, Instant> false_alarms_;  // By host.
   std::map<NodeName, Duration> odd_copies_;      // The offsets of those whose answers have raised an alarm.
   std::optional<Witness> witness_;
-  Duration dispute_{};   // See own_error().
-  Timestamp borne_out_;  // When the last round began in which most of all nodes agreed with this one.
+  Duration dispute_{};         // See own_error().
+  Timestamp borne_out_;        // When the last round began in which most of all nodes agreed with this one.
+  bool is_contested_ = false;  // The last round was no such one, and had a clock that differs.
   std::optional<Outage> last_pause_;  // From the last such round before it, until the time was put right.
   std::optional<Standstill> standstill_;
+  std::optional<StoreClock> store_clock_;
+  bool is_behind_store_ = false;  // The store's clock has gained, and most nodes have not been read since.
 
   // Since the last round that changed nothing:
   Timestamp confirmed_;      // When that began.
@@ -168,10 +208,11 @@ class ClusterClock {
   uint64_t rival_version_ = 0;  // the reading that first had it,
   Timestamp rival_after_;       // and when it may have begun.
   bool is_shared_ = false;      // Several hosts have shown it, so it needs no store.
+  std::optional<Search> poll_;  // The last time that other nodes were asked about their hosts.
   std::optional<Search> search_;
   Duration objection_{};    // A lead of the hosts on which the store has not spoken.
   Duration judged_lead_{};  // The last one on which it has.
-  Timestamp judged_at_;     // When there last was no objection. Zero until then, after a start or a step.
+  Timestamp judged_at_;     // When there last was no objection. Zero after a start or a step.
   Signal alarmed_;
   Signal compared_;
   Scope tasks_;

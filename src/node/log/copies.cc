@@ -88,7 +88,12 @@ void Copies::receive(WireLink& link, const WireFrame& frame, std::span<Record> r
     live.arriving = {};
     return live.leader.refuse(error);  // Its newest channel may have sent some of those.
   }
-  for (size_t i = 0; i < fitting; ++i) live.arriving.take_ready();
+  for (size_t i = 0; i < fitting; ++i) {
+    const Record record = live.arriving.take_ready();
+    if (record.position <= head.confirmed) continue;
+    const Duration lateness = std::clamp<Duration>(wall_time - record.time, 0s, kLongestAllowance);
+    live.harmless_after = std::max(live.harmless_after, record.time + (2 * lateness));
+  }
   if (is_asked || !live.arriving.ready().empty()) answer(live);
 }
 
@@ -150,6 +155,7 @@ Task<SealReply> Copies::handle(SealRequest request) {
     live->second.sealed = true;
     const auto tail = live->second.tail.all();
     reply.has_gone_back = live->second.has_gone_back;
+    reply.harmless_after = live->second.harmless_after;
     if (!reply.has_gone_back) reply.live = {live->second.committed, {tail.begin(), tail.end()}};
   }
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {

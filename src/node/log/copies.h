@@ -86,7 +86,8 @@ class Copies {
     double rate = 0;
     Instant heard;
     Instant trimmed;
-    uint64_t room = 0;  // Kept for its next large record.
+    Timestamp harmless_after;  // See SealReply.
+    uint64_t room = 0;         // Kept for its next large record.
     Instant room_until;
     Resequencer<&Record::position> arriving;
     ReturnPath leader;

@@ -160,7 +160,6 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
-  doubt_labels(state, end, time);
   if (unconfirmed) leave_unconfirmed(state, *unconfirmed, time);
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time, cleared);
@@ -345,7 +344,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     co_await last_commit->require_no_later_than(last_kept(end, change.loss).position, context.kv, released);
   }
   std::optional<Timestamp> unconfirmed;
-  if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies.size());
+  if (!own_end) unconfirmed = co_await find_unconfirmed(context, end, old_copies);
   const std::set<VolumeId> cleared = co_await clear_silent_volumes(context, end);
   times.note("seal");
 

@@ -72,11 +72,21 @@ std::optional<LeadBounds> HostClocks::first_word(Duration own) {
   return median(own, [](const Host&, LeadBounds) { return true; });
 }
 
-size_t HostClocks::count_showing(Duration own, Duration lead) const {
-  return std::ranges::count_if(hosts_, [&](const auto& entry) {
-    const auto [least, most] = entry.second.bounds();
-    return abs(std::clamp(own, least, std::max(least, most)) - own - lead) < abs(lead) / 4;
-  });
+std::map<std::string, bool> HostClocks::votes(Duration own, Duration lead) const {
+  std::map<std::string, bool> votes;
+  for (const auto& [name, clock] : hosts_) {
+    const auto [least, most] = clock.bounds();
+    const auto is_near = [&](Duration guess) {
+      return abs(std::clamp(guess, least, std::max(least, most)) - own - lead) < abs(lead) / 4;
+    };
+    if (is_near(own) || !is_near(own + lead)) votes[name] = is_near(own);
+  }
+  return votes;
+}
+
+std::optional<Instant> HostClocks::last_heard(const std::string& host) const {
+  const auto found = hosts_.find(host);
+  return found == hosts_.end() ? std::nullopt : std::optional(found->second.heard);
 }
 
 std::optional<LeadBounds> HostClocks::median(Duration own,

@@ -17,6 +17,9 @@ namespace varve {
 // No sum of two leads overflows.
 constexpr Timestamp kLatestClock{std::chrono::years(140)};
 
+// Clocks that are this close, and are not seen to step or stand still, agree.
+constexpr Duration kOrdinarySkew = 25ms;
+
 inline Duration offset_of(Timestamp wall, Instant at) {
   return std::clamp(wall, Timestamp{}, kLatestClock).time_since_epoch() - at.time_since_epoch();
 }
@@ -40,8 +43,10 @@ class HostClocks {
   // The same of all that have been heard lately, though only once.
   std::optional<LeadBounds> first_word(Duration own);
 
-  // How many of them show about this lead over `own`.
-  size_t count_showing(Duration own, Duration lead) const;
+  // For each that shows about this lead over `own`, true. For each that rules it out, false.
+  std::map<std::string, bool> votes(Duration own, Duration lead) const;
+
+  std::optional<Instant> last_heard(const std::string& host) const;
 
   // Whether a frame may have changed that since it was last asked for.
   bool has_news() const { return has_news_; }

@@ -427,6 +427,20 @@ bool Leader::holds_old_segments() const {
 }
 
 Task<> Leader::note_served(Timestamp time) {
+  if (time > served_until_) co_await look_for_standstill();
+  co_await note_in_etcd(time);
+}
+
+Task<> Leader::look_for_standstill() {
+  co_await context_.clock.ask_outsider(placement_.open.nodes());
+  if (!context_.clock.standstill_since(committed_.time) || !can_commit() || is_out_of_room_) co_return;
+  try {
+    co_await with_timeout(kConfirmPatience, "committing to the group's log", tick());
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a stalled log must still be shipped and read.
+  }
+}
+
+Task<> Leader::note_in_etcd(Timestamp time) {
   if (time <= served_until_) co_return;
   const Timestamp covered = std::min(time, committed_.time);
   co_await context_.notes->cover(*this, covered);

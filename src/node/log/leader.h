@@ -45,7 +45,14 @@ class Leader : public GroupLog {
   // `watcher` is called after each commit, when a new epoch opens, and for the last time once it is deposed.
   void on_progress(std::function<void()> watcher) { watcher_ = std::move(watcher); }
 
+  // It is the next two in turn.
   Task<> note_served(Timestamp time) override;
+
+  // If a clock outside the copies shows that this machine has just stood still, commits what follows from
+  // that.
+  Task<> look_for_standstill();
+  Task<> note_in_etcd(Timestamp time);
+
   void add_late_vouches(GroupState& state) const override;
 
   // Returns only if no other node had taken over when it was called. It needs every copy, or etcd, but no

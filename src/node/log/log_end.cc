@@ -44,17 +44,21 @@ void note_in_flight(LogEnd& end, std::span<const Record> records) {
 }
 
 // A successor that failed may have sent a journal records that its clock was never asked about.
-Position last_witnessed(const SealedCopies& sealed, const Placement& placement) {
-  Position last = placement.open.first;
+void note_witnessed(LogEnd& end, const SealedCopies& sealed, const Placement& placement) {
+  end.witnessed = placement.open.first;
+  end.clocks = sealed.clocks();
   for (const auto& [node, answer] : sealed.answers()) {
-    if (node == placement.leader()) continue;
+    if (node == placement.leader()) {
+      end.is_leader_live = answer.live.has_value();
+      continue;
+    }
+    end.harmless_after = std::max(end.harmless_after, answer.harmless_after);
     if (answer.live) {
-      last = std::max(last, answer.live->end().position);
+      end.witnessed = std::max(end.witnessed, answer.live->end().position);
     } else if (answer.extent && !answer.has_later_try && placement.tries_called_off == 0) {
-      last = std::max(last, answer.extent->last);
+      end.witnessed = std::max(end.witnessed, answer.extent->last);
     }
   }
-  return last;
 }
 
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
@@ -135,7 +139,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     end.served_until = known.note.value.time;
     // The opening confirms this node's own clock, and with it the labels that it gave.
     if (!known.own) note_in_flight(end, end.tail.records);
-    end.witnessed = last_witnessed(sealed, placement);
+    note_witnessed(end, sealed, placement);
     for (const auto& [node, answer] : answers) {
       if (answer.live && end.survivor != context.self) end.survivor = node;
     }
@@ -181,7 +185,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   if (last < note.value.news.position && std::ranges::none_of(answers, reaches_note))
     end.verified_until = std::max(released.time, placement.opened.time);
   end.served_until = note.value.time;
-  end.witnessed = last_witnessed(sealed, placement);
+  note_witnessed(end, sealed, placement);
   end.noted = note.value.last.position;
   end.believable = believable.size();
   if (!awaited) {

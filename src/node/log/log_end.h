@@ -38,8 +38,11 @@ struct LogEnd {
 
   // The labels of the last writes, which their leader is not known to have confirmed.
   std::map<Position, Timestamp> in_flight;
-  Position witnessed;  // Another copy than the leader's took the records up to here from that leader.
-  std::optional<NodeName> survivor;  // A copy that has not restarted. This node, if it is one.
+  Position witnessed;        // Another copy than the leader's took the records up to here from that leader.
+  Timestamp harmless_after;  // The latest that such a copy has named: see SealReply.
+  bool is_leader_live = false;
+  std::map<NodeName, HeardClock> clocks;  // Of the copies that answered.
+  std::optional<NodeName> survivor;       // A copy that has not restarted. This node, if it is one.
 };
 
 // What splitters have told this process, by host and volume. Only a volume's own host is believed.

@@ -167,8 +167,8 @@ class RunningLogService : public LogService {
   }
 
   void serve_peers(RpcServer& server) {
-    serve_copies<SealRequest, IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest,
-                 TrimRequest>(server);
+    serve_copies<IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest, TrimRequest>(
+        server);
     server.handle<ListStreamsRequest>(
         {Role::kNode}, [this](Identity, ListStreamsRequest request) -> Task<std::vector<HeldStream>> {
           co_return list_streams(context_.journal, request.group);
@@ -184,10 +184,15 @@ class RunningLogService : public LogService {
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
-    server.handle<UnconfirmedSinceRequest>({Role::kNode},
-                                           [this](const Identity&, UnconfirmedSinceRequest request) {
-                                             return context_.clock.unconfirmed_since(request.label);
-                                           });
+    server.handle<SealRequest>({Role::kNode}, [this](Identity, SealRequest request) -> Task<SealReply> {
+      SealReply reply = co_await context_.copies.handle(std::move(request));
+      reply.clock = context_.clock.word();
+      co_return reply;
+    });
+    server.handle<HostVotesRequest>(
+        {Role::kNode}, [this](Identity, HostVotesRequest request) -> Task<HostVotesRequest::Reply> {
+          co_return context_.clock.host_votes(request.lead);
+        });
     server.handle<HasRunSinceRequest>({Role::kNode}, [this](const Identity&, HasRunSinceRequest request) {
       return context_.clock.has_run_since(request.label);
     });
@@ -349,6 +354,7 @@ class RunningLogService : public LogService {
 
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) {
     const Supervisor::Led led = supervisor_.find(request.group);
+    if (request.to_read) co_await led.leader->look_for_standstill();
     if (!request.quick) co_await led.leader->tick();
     if (request.confirmed) co_await led.leader->confirm_leading();
     LogStatus status = led.leader->status();
@@ -361,7 +367,7 @@ class RunningLogService : public LogService {
 
   static Task<bool> try_to_note(Leader& leader, Timestamp time) {
     try {
-      co_await with_timeout(kNotePatience, "asking etcd", leader.note_served(time));
+      co_await with_timeout(kNotePatience, "asking etcd", leader.note_in_etcd(time));
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
       co_return false;

@@ -1,41 +1,71 @@
 #include "node/log/lost_labels.h"
 
-#include "stored/format/clock_readings.h"
-
 namespace varve {
+namespace {
 
-// A leader that was paused with its host labels too early until a copy answers. So a write that it left in
-// flight was sent at some time from its label to `recovered`. If a copy stored it, the error is at most the
-// allowance, and is harmless once the write has been in flight for as long again.
-void doubt_labels(GroupState& state, const LogEnd& end, Timestamp recovered) {
-  for (const auto& [position, label] : end.in_flight) {
-    if (position > end.witnessed || recovered - label < 2 * kLongestAllowance)
-      return leave_unconfirmed(state, label - 1ns, recovered);
-  }
-}
+constexpr Duration kClockPatience = 2s;
 
-// Copies that are paused together confirm each other's labels, until their leader next reads the other nodes.
-// If it was lost first, a copy that still runs finds out instead. If none does, nobody can.
-Task<std::optional<Timestamp>> find_unconfirmed(LogContext& context, const LogEnd& end, size_t copies) {
-  if (context.are_most_nodes(copies)) co_return std::nullopt;
+Timestamp last_write_in(const LogTail& tail) {
   Timestamp written;
-  for (const auto& [id, volume] : end.tail.committed.volumes) written = std::max(written, volume.written_at);
-  for (const Record& record : end.tail.records) {
+  for (const auto& [id, volume] : tail.committed.volumes) written = std::max(written, volume.written_at);
+  for (const Record& record : tail.records) {
     if (record.changes_content()) written = record.time;
   }
-  if (written == Timestamp{}) co_return std::nullopt;
-  std::optional<Timestamp> since = end.tail.committed.time - context.clock.time_to_notice();
-  const UnconfirmedSinceRequest request{std::max(written, *since)};
-  since = std::min(*since, end.tail.committed.borne_out_until.value_or(*since));
-  try {
-    if (end.survivor == context.self) {
-      since = co_await with_timeout(2s, "reading the clocks", context.clock.unconfirmed_since(request.label));
-    } else if (end.survivor) {
-      since = co_await context.call(*end.survivor, request, 2s, Lane::kControl);
-    }
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then it is lost too.
+  return written;
+}
+
+// A copy lets a label pass that is early by no more than its record seemed late. That is within the promised
+// precision once the write has been in flight for as long again, and a leader that still runs shows
+// any error anyway. And skew must not leave the log ahead of the
+// clock.
+Task<> outwait_labels(LogContext& context, const LogEnd& end) {
+  const Timestamp time = context.clock.time();
+  const Timestamp last = end.tail.records.empty() ? end.tail.committed.time : end.tail.records.back().time;
+  Timestamp until = last - time <= kOrdinarySkew ? last : time;
+  if (!end.in_flight.empty() && !end.is_leader_live) {
+    const Timestamp latest = std::min(end.in_flight.rbegin()->second, time) + (2 * kLongestAllowance);
+    until = std::max(until, std::min(end.harmless_after, latest));
   }
-  co_return since < written ? since : std::nullopt;
+  if (until > time) co_await sleep_for(until - time);
+}
+
+}  // namespace
+
+Task<std::optional<Timestamp>> find_unconfirmed(LogContext& context, const LogEnd& end,
+                                                std::vector<NodeName> copies) {
+  co_await outwait_labels(context, end);
+  const GroupState& committed = end.tail.committed;
+  const Timestamp written = last_write_in(end.tail);
+  const Timestamp last_round = committed.time - context.clock.time_to_notice();
+  const Timestamp label = std::max(written, last_round);
+
+  // A leader that was paused with its host labels too early until a copy answers.
+  std::set<NodeName> witnesses;
+  if (end.in_flight.upper_bound(end.is_leader_live ? Position{} : end.witnessed) != end.in_flight.end())
+    witnesses.insert(copies.front());
+  Timestamp earliest = end.in_flight.empty() ? written : end.in_flight.begin()->second - 1ns;
+
+  // Copies that are paused together confirm each other's labels, until their leader next reads the others.
+  if (!context.are_most_nodes(copies.size()) && written != Timestamp{}) {
+    if (end.survivor) copies = {*end.survivor};
+    witnesses.insert(copies.begin(), copies.end());
+    earliest = {};
+    co_await with_timeout(kClockPatience, "reading the clocks", context.clock.compare_after(label));
+  }
+
+  const Timestamp fallback = std::min(last_round, committed.borne_out_until.value_or(last_round));
+  Timestamp since = written;
+  for (auto [node, heard] : end.clocks) {
+    if (!witnesses.contains(node)) continue;
+    if (node == context.self) {
+      heard.asked = now();
+      heard.word = context.clock.word();
+      heard.answered = now();
+    }
+    if (const auto wrong = context.clock.wrong_since(heard, label, fallback))
+      since = std::min(since, std::max(*wrong, earliest));
+  }
+  co_return since < written ? std::optional(since) : std::nullopt;
 }
 
 }  // namespace varve

@@ -29,6 +29,8 @@ constexpr Duration kLongestSearch = 3s;
 constexpr Duration kBetweenDates = 5ms;
 constexpr Duration kSearchLasts = 10min;
 
+constexpr size_t kMostPolled = 32;
+
 bool is_same_lead(Duration lead, Duration known) {
   return abs(lead - known) <= kTimeTolerance + abs(known) / 4;
 }
@@ -76,6 +78,48 @@ Task<std::optional<LeadBounds>> ClusterClock::ask_store() {
   co_return LeadBounds{lead - error, lead + error};
 }
 
+// If every node that it reaches has stood still with this one, and the hosts too, only the store shows that.
+void ClusterClock::watch_store() {
+  const std::optional<StoreDate> date = store_ != nullptr ? store_->last_date() : std::nullopt;
+  if (!date) return;
+  const Duration offset = offset_of(date->time, date->at);
+  StoreClock known = store_clock_.value_or(StoreClock{offset, date->at, date->at});
+  if (offset - std::max(known.greatest, offset_) > kStoreResolution) {
+    note_standstill(known.read_at);
+    is_behind_store_ = true;
+    raise_alarm();
+  }
+  is_behind_store_ &= offset - offset_ > kStoreResolution / 2;
+  if (offset > known.greatest || date->at - known.greatest_at > kDateLasts) known = {offset, date->at};
+  known.read_at = date->at;
+  store_clock_ = known;
+}
+
+std::map<std::string, bool> ClusterClock::host_votes(Duration lead) const {
+  const Duration longest = kLatestClock.time_since_epoch() / 2;
+  return hosts_.votes(offset_, std::clamp(lead, -longest, longest));
+}
+
+// Whether several hosts show a lead that most of this node's do. If it has only one, all nodes' hosts vote.
+Task<bool> ClusterClock::do_hosts_share(Duration lead) {
+  std::map<std::string, bool> votes = host_votes(lead);
+  const auto count = [&](bool vote) { return std::ranges::count(votes | std::views::values, vote); };
+  if (count(true) > 1) co_return true;
+  if (poll_ && is_same_lead(lead, poll_->lead) && now() - poll_->began < kBetweenOutsideNews) co_return false;
+  poll_ = Search{lead, now()};
+  std::vector<NodeName> nodes = directory_.sample(kMostPolled);
+  std::erase(nodes, self_);
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      auto heard =
+          co_await rpc_.call(directory_.address_of(nodes[index]), HostVotesRequest{lead}, kLongestUsefulDate);
+      votes.merge(heard);
+    } catch (const Error&) {  // The other hosts decide.
+    }
+  });
+  co_return count(true) > std::max<ptrdiff_t>(count(false), 1);
+}
+
 // Each date bounds the store's clock, and those around the turn of a second do so to a round trip. Nothing if
 // the store does not answer.
 Task<std::optional<bool>> ClusterClock::does_store_back(LeadBounds hosts) {
@@ -98,7 +142,8 @@ Task<std::optional<bool>> ClusterClock::does_store_back(LeadBounds hosts) {
 }
 
 Duration ClusterClock::proven_lead(LeadBounds hosts) const {
-  const Duration lead = rules_out(hosts, 0s) ? std::clamp<Duration>(0s, hosts.least, hosts.most) : 0s;
+  Duration lead = std::clamp<Duration>(0s, hosts.least, hosts.most);
+  if (abs(lead) <= kOrdinarySkew || !rules_out(hosts, 0s)) lead = {};
   const bool is_rival =
       !rules_out(hosts, outside_rival_) || abs(lead - outside_rival_) < abs(outside_rival_) / 4;
   return is_rival ? outside_rival_ : lead;
@@ -144,8 +189,13 @@ Task<> ClusterClock::follow_outside() {
     const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
     if (!hosts) continue;
     Duration lead = proven_lead(*hosts);
-    is_shared_ = abs(lead) > kHostResolution &&
-                 ((is_shared_ && lead == outside_rival_) || hosts_.count_showing(offset_, lead) > 1);
+    if (abs(lead) <= kHostResolution) {
+      is_shared_ = false;
+    } else if (!is_shared_ || lead != outside_rival_) {
+      const Instant asked = now();
+      is_shared_ = co_await do_hosts_share(lead);
+      if (event_at_ > asked) continue;
+    }
     if (lead == 0s) {
       rival_after_ = time() - kSlowestOutsideNews;
       if (search_ && outside_rival_ != 0s) search_->lead = {};
@@ -256,13 +306,10 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
   return reading;
 }
 
-// Fast nodes look like a slow way from the hosts. So until this clock has once been borne out, that objects
-// too, though it proves nothing.
 void ClusterClock::weigh_objection() {
   const std::optional<LeadBounds> hosts = hosts_.first_word(offset_);
   if (store_ == nullptr || !hosts) return;
   Duration lead = proven_lead(*hosts);
-  if (lead == 0s && judged_at_ == Timestamp{}) lead = proven_lead({hosts->least, hosts->least});
   if (is_same_lead(lead, judged_lead_)) lead = {};
   if (lead == 0s) judged_at_ = time();
   if ((std::exchange(objection_, lead) == 0s) != (lead == 0s)) compared_.notify();
@@ -277,25 +324,8 @@ void ClusterClock::note_verdict(Duration lead) {
   compared_.notify();
 }
 
-// The next frames usually end an objection that is not proven. Those of distant hosts never do.
-Task<> ClusterClock::ask_about_slow_frames() {
-  while (true) {
-    while (objection_ == 0s) co_await compared_.wait();
-    co_await sleep_for(kLookOutsideEvery);
-    const Duration lead = objection_;
-    const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
-    if (lead == 0s || (hosts && proven_lead(*hosts) != 0s)) continue;
-    const Instant began = now();
-    const std::optional<bool> is_backed = co_await does_store_back({lead, lead});
-    if (is_backed == false && event_at_ < began) {
-      note_verdict(lead);
-    } else {
-      co_await sleep_for(is_backed == true ? kDateLasts : kBetweenOutsideNews);
-    }
-  }
-}
-
 std::optional<Timestamp> ClusterClock::unconfirmed_after(const GroupState& log) const {
+  if (is_behind_store_) return std::min(borne_out_, log.unconfirmed_after.value_or(borne_out_));
   if (objection_ == 0s) return std::nullopt;
   Timestamp since = log.time;
   for (const ClockReading& reading : log.clock_readings | std::views::reverse) {

@@ -45,6 +45,16 @@ inline Position last_committed_before(const Record& record) {
   return record.position - record.uncommitted - 1;
 }
 
+// What a node's clock says for the labels that it has given or confirmed.
+struct ClockWord {
+  Timestamp time;     // The cluster's, as it knows it,
+  Duration margin{};  // and how far round trips and skew may have left that off.
+  Timestamp wall_time;
+  Timestamp started;
+  Timestamp borne_out;  // When most nodes last agreed with it.
+  std::optional<Outage> last_pause;
+};
+
 struct SealReply {
   std::optional<LogTail> live;  // Set if the node has neither restarted nor gone back in this epoch.
   std::optional<StreamExtent> extent;
@@ -52,6 +62,11 @@ struct SealReply {
   Timestamp later_until;       // If the log ends before this time, the placement has forgotten a later epoch.
   bool has_gone_back = false;  // To a snapshot with its memory.
   bool has_later_try = false;  // So `extent` may end with a tail that a successor has sent.
+
+  // The latest label that it stored unconfirmed, plus twice what that record seemed late by. See
+  // lost_labels.cc.
+  Timestamp harmless_after = Timestamp::max();
+  ClockWord clock;  // Only in an answer to another node.
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.
@@ -65,14 +80,14 @@ struct SealRequest {
   std::optional<GroupState> released;  // Set if it has no hashes.
 };
 
-// Sent to a copy that has outlived its epoch. See ClusterClock::unconfirmed_since().
-struct UnconfirmedSinceRequest {
-  static constexpr std::string_view kMethod = "clock.unconfirmed_since";
-  using Reply = std::optional<Timestamp>;
-  Timestamp label;
+// For each host that the node hears: whether its clock shows this lead, or rules it out. Others are left out.
+struct HostVotesRequest {
+  static constexpr std::string_view kMethod = "clock.host_votes";
+  using Reply = std::map<std::string, bool>;
+  Duration lead{};
 };
 
-// The same for ClusterClock::has_run_since().
+// Sent to a copy that has outlived its epoch. See ClusterClock::has_run_since().
 struct HasRunSinceRequest {
   static constexpr std::string_view kMethod = "clock.has_run_since";
   using Reply = bool;

@@ -39,7 +39,9 @@ Task<> SealedCopies::seal(const GroupState& released, Position noted, const std:
     awaited.insert(node);
     asking.spawn([&, node]() -> Task<> {
       try {
+        const Instant asked = now();
         SealReply answer = co_await context_.ask(node, request, kSealTimeout, Lane::kControl);
+        clocks_[node] = {answer.clock, asked, now()};
         if (answer.live && own && node == context_.self) answer.live = own;
         if (answer.live && answer.live->end().position < committed) count_as_gone_back(answer);
         if (answer.live && !deadline) deadline = now() + kCopyIsSluggish;

@@ -22,6 +22,7 @@ class SealedCopies {
   Task<> drop_other_logs(LogNote note);
 
   const std::map<NodeName, SealReply>& answers() const { return answers_; }
+  const std::map<NodeName, HeardClock>& clocks() const { return clocks_; }
   const LogSpan& open() const { return open_; }  // Without those that were dropped.
 
  private:
@@ -36,6 +37,7 @@ class SealedCopies {
   LogSpan open_;
   bool has_hashes_;
   std::map<NodeName, SealReply> answers_;
+  std::map<NodeName, HeardClock> clocks_;
 };
 
 }  // namespace varve

@@ -5,6 +5,7 @@
 #include "base/util/defer.h"
 #include "node/log/gap_reach.h"
 #include "stored/format/bypass_rule.h"
+#include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 #include "stored/format/write_chain.h"
 
@@ -64,7 +65,6 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
     return refuse({link, frame}, head.volume, verdict);
   }
 
-  context_.clock.hear(link.peer().name, head.wall_time, head.lead_at_most);
   Feed& feed = feeds_[head.volume];
   if (head.session != feed.head.session || frame.channel > feed.back.channel()) {
     if (head.session != feed.head.session)
@@ -75,6 +75,14 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
   }
   if (frame.channel < feed.back.channel() || feed.is_refused) return;
   feed.back.update(link, frame);
+  feed.is_timed = feed.is_timed || head.lead_at_most != WritesFrame{}.lead_at_most ||
+                  head.wall_time >= context_.clock.time() - kTimeTolerance;
+  if (feed.is_timed) {
+    context_.clock.hear(link.peer().name, head.wall_time, head.lead_at_most);
+  } else {
+    // A late frame looks the same as nodes that are fast. The host's next one tells which it is.
+    feed.back.answer(WriteReply{.time = context_.clock.time()});
+  }
   feed.head.acknowledged = std::max(feed.head.acknowledged, head.acknowledged);
   const bool has_old = feed.records.add(records, last_write);
   feed.has_resent |= has_old;

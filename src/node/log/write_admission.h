@@ -37,12 +37,13 @@ class WriteAdmission {
     bool has_asked = false;  // It wants an answer, also if it has nothing new.
     bool has_resent = false;
     bool is_refused = false;
-    bool has_paid = false;                 // The throttle has let its next frame pass.
+    bool is_timed = false;  // A frame has come promptly, or with both bounds of its host's clock.
+    bool has_paid = false;  // The throttle has let its next frame pass.
     std::optional<Instant> waiting_since;  // Set while it is in `waiting_`.
     Position last_answer;
     const Answer* due = nullptr;  // Only for follow_log().
 
-    bool has_work() const { return has_asked || !next_to_append(records.ready()).empty(); }
+    bool has_work() const { return is_timed && (has_asked || !next_to_append(records.ready()).empty()); }
   };
 
   struct Answer {

@@ -27,8 +27,7 @@ std::optional<Timestamp> in_doubt_since(const VolumeState& volume) {
 }  // namespace
 
 void add_later_verdicts(GroupState& shipped, const GroupState& log) {
-  for (const auto list :
-       {&GroupState::gaps, &GroupState::unproven, &GroupState::suspect, &GroupState::unconfirmed}) {
+  for (const auto list : {&GroupState::gaps, &GroupState::unproven, &GroupState::suspect}) {
     for (const Outage& stretch : news_until(shipped.time, log.*list, shipped.*list))
       insert_stretch(shipped.*list, stretch);
   }
@@ -49,6 +48,8 @@ void add_later_verdicts(GroupState& shipped, const GroupState& log) {
   }
   for (const Outage& stretch : news_until(shipped.time, unplaced_times(log), unplaced_times(shipped)))
     insert_stretch(shipped.mistimed, stretch);
+  for (const Outage& stretch : news_until(shipped.time, unconfirmed_times(log), unconfirmed_times(shipped)))
+    insert_stretch(shipped.unconfirmed, stretch);
 }
 
 }  // namespace varve

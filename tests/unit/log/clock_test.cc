@@ -620,7 +620,8 @@ TEST(Log, AFailoverOrABlackoutUnderAWriteCostsNoTime) {
     with_spells(
         [&](Spells& test) -> Task<> {
           co_await kill_under_a_write(test, 0s, kills_all);
-          EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+          const GroupState state = (co_await test.cluster.status()).state;
+          EXPECT_TRUE(unplaced_times(state).empty() && unconfirmed_times(state).empty());
         },
         20);
   }
@@ -662,6 +663,29 @@ TEST(Log, ASlowWriteHidesNoPauseFromTheCopy) {
         });
         co_await test.pass();
         co_await test.expect_true_labels();
+      },
+      8);
+}
+
+// The slow writes before let the copy store a label that is early by more than a failover takes.
+TEST(Log, AQuickFailoverLeavesNoLabelFurtherOffThanItsWriteTook) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        const NodeName leader = (co_await test.cluster.status()).leader;
+        test.cluster.network.set_latency(40ms, 41ms);
+        for (int i = 0; i < 2; ++i) co_await test.write();
+        test.cluster.network.set_latency(100us, 200us);
+        co_await stand_still_with_host(test.cluster.machine(leader).process, 55ms);
+        co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+          if (part == 0) co_return co_await test.write();
+          for (const NodeName& node : test.nodes) test.cluster.network.cut(node, leader);
+          co_await sleep_for(3ms);
+          test.cluster.kill(leader);
+          test.cluster.heal();
+        });
+        const auto [sent, acknowledged] = test.writes.rbegin()->second;
+        const Timestamp label = (co_await test.cluster.status()).state.volumes.begin()->second.written_at;
+        EXPECT_LE(sent - label, acknowledged - sent + kTimeTolerance);
       },
       8);
 }

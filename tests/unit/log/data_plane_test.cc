@@ -15,7 +15,8 @@ struct HandFed {
     host.attachment.reset();
     const LogStatus status = co_await cluster.status();
     const auto& [id, volume] = *status.state.volumes.begin();
-    head = {status.group.id, id, volume.session, volume.session_began, volume.last_write};
+    head = {status.group.id,       id, volume.session, volume.session_began, volume.last_write,
+            runtime().wall_time(), 1s};
     leader = status.leader + ":1";
     co_await open_channel();
   }

@@ -517,7 +517,8 @@ TEST(GoneBack, EitherTheSilentCopyOrTheSplitterProvesAnOrdinaryFailover) {
 }
 
 // A machine that goes back with its memory finds that its clocks have leapt, or that they are behind.
-Task<> pause_together(LogCluster& cluster, std::vector<NodeName> nodes, Duration span, bool do_clocks_stop) {
+Task<> pause_together(LogCluster& cluster, std::vector<NodeName> nodes, Duration span, bool do_clocks_stop,
+                      Duration then = 5s) {
   for (const NodeName& node : nodes) cluster.machine(node).process.pause();
   co_await sleep_for(span);
   for (const NodeName& node : nodes) {
@@ -526,7 +527,7 @@ Task<> pause_together(LogCluster& cluster, std::vector<NodeName> nodes, Duration
     if (do_clocks_stop) process.shift_wall_clock(-span);
     process.resume();
   }
-  co_await sleep_for(5s);
+  co_await sleep_for(then);
 }
 
 TEST(GoneBack, AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches) {
@@ -543,7 +544,7 @@ TEST(GoneBack, AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches)
         co_await pause_together(cluster, before.copies, span, do_clocks_stop);
         const GroupState meanwhile = (co_await cluster.status()).state;
         EXPECT_TRUE(is_exact(meanwhile, before.state.time));
-        EXPECT_EQ(is_exact(meanwhile, meanwhile.time), span == 1s);
+        EXPECT_EQ(is_exact(meanwhile, meanwhile.time), span == 1s && !do_clocks_stop);
         host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{})));
         co_await sleep_for(5s);
         EXPECT_TRUE(is_exact((co_await cluster.status()).state, meanwhile.time));
@@ -552,18 +553,35 @@ TEST(GoneBack, AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches)
   }
 }
 
-TEST(KnownIssue, NodesThatAllGoBackWithTheirClocksCastNoDoubt) {
-  expect_known_issue("passes for exact", [](bool do_clocks_stop) {
+TEST(GoneBack, AHostsClockShowsThatEveryNodeHasStoodStill) {
+  for (const Duration span : {Duration(1s), Duration(5s)}) {
     simulate([&](LogCluster& cluster) -> Task<> {
       co_await cluster.begin(3);
       TestHost host(cluster);
       co_await host.attach();
       co_await host.write();
       co_await sleep_for(3s);
-      co_await pause_together(cluster, {"n1", "n2", "n3"}, 5s, do_clocks_stop);
+      const Timestamp before = (co_await cluster.status()).state.time - 1s;
+      co_await pause_together(cluster, {"n1", "n2", "n3"}, span, true);
       const GroupState state = (co_await cluster.status()).state;
-      EXPECT_FALSE(is_exact(state, state.time)) << "a later moment passes for exact";
+      EXPECT_FALSE(is_exact(state, state.time));
+      EXPECT_TRUE(is_exact(state, before));
     });
+  }
+}
+
+// The host is dead, and the leader has had no round since it woke.
+TEST(GoneBack, AReaderIsToldOfAStandstillThatOnlyAnotherNodeShows) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await host.write();
+    host.attachment.reset();
+    co_await sleep_for(cluster.world.between(3s, 4s));
+    co_await pause_together(cluster, (co_await cluster.status()).copies, 100ms, true, 0s);
+    const LogStatus status = co_await cluster.admin.call_leader("g", LogStatusRequest{.to_read = true}, 5s);
+    EXPECT_FALSE(is_exact(status.state, status.state.time));
   });
 }
 

@@ -107,8 +107,9 @@ TEST(Rules, ALeaderThatCannotCommitAcknowledgesNoResend) {
     const LogStatus status = co_await cluster.status();
     const auto& [id, volume] = *status.state.volumes.begin();
     cluster.machine(status.copies[1]).process.pause();
-    const WritesFrame resend{status.group.id, id, volume.session, volume.session_began,
-                             volume.last_write - 1};
+    const WritesFrame resend{
+        status.group.id,       id, volume.session, volume.session_began, volume.last_write - 1,
+        runtime().wall_time(), 1s};
     std::vector records = {saved};
     records[0].write = volume.last_write;
     EXPECT_TRUE(co_await failure_of(

@@ -21,6 +21,12 @@ class Witnesses {
 
   void set_store_down(bool is_down) { store_.faults().down = is_down; }
 
+  void slow_down(Duration least, Duration most) { site_.network.set_latency(least, most); }
+
+  void lose_host() {
+    for (const auto& [name, machine] : site_.machines) site_.network.cut("host", name);
+  }
+
   void step_to(Errors errors) {
     for (auto& [name, machine] : site_.machines)
       machine.process.shift_wall_clock(errors.nodes - errors_.nodes);
@@ -129,15 +135,46 @@ class Witnesses {
   }
 
   // Another host, with the same clock as the first, writes to the group for so long.
-  Task<> work_beside(Duration span) {
+  Task<> work_beside(Duration span, std::string group = "g") {
     const auto network = site_.network.attach({Role::kHost, "second"});
     RpcClient rpc(*network);
     ClusterClient client(rpc, {"n1:1", "n2:1", "n3:1"});
     const AttachRequest request{.volume = "w", .size = kVolumeSize, .session = {1}};
-    Attachment attachment(client, co_await client.call_leader("g", request, kPatience));
+    Attachment attachment(client, co_await client.call_leader(group, request, kPatience));
     co_await attachment.wait_until_saved(attachment.append(make_record(RecordKind::kSynced)));
     for (const Instant end = now() + span; now() < end; co_await work(1s))
       co_await attachment.wait_until_saved(attachment.append(make_write(0, Bytes(noise(100, 1)))));
+  }
+
+  // It has no host, and another leader than "g".
+  Task<> add_group_elsewhere(std::string group) {
+    co_await site_.admin.call_any(CreateGroupRequest{{GroupId{runtime().random() | 1}, group}}, kPatience);
+    while (true) {
+      const NodeName leader = co_await site_.leader(group);
+      if (leader != co_await site_.leader("g")) co_return;
+      co_await move_log();
+    }
+  }
+
+  Task<> leave_copies_alone_among_five() {
+    for (const char* name : {"n4", "n5"}) {
+      site_.machines.try_emplace(name, world_, name);
+      site_.start(name);
+    }
+    co_await work(5s);
+    const LogStatus status = co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience);
+    for (const auto& [name, machine] : site_.machines) {
+      if (std::ranges::count(status.copies, name) == 0) site_.kill(name);
+    }
+  }
+
+  // Returns the state that the store alone has then.
+  Task<GroupState> ship() {
+    co_await site_.ship("g");
+    const auto direct = store_.attach("reader");
+    Archive archive({*direct, site_.key}, 8 * kMiB);
+    Source source(archive, "g");
+    co_return (co_await source.catalogue())->state;
   }
 
   // The nodes start with these clocks, and the group is made under them.
@@ -314,6 +351,46 @@ TEST(StoreClock, DoesNotOutvoteSeveralHosts) {
   }
 }
 
+TEST(StoreClock, DoesNotOutvoteHostsThatWriteToDifferentLeaders) {
+  for (const Duration error : {-5000ms, 900ms}) {
+    SCOPED_TRACE(to_seconds(error));
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin({.nodes = error, .store = error});
+      co_await test.add_group_elsewhere("other");
+      co_await test.work_beside(30s, "other");
+      EXPECT_FALSE((co_await test.ask_for((co_await test.state()).time - 20s)).is_served);
+    });
+  }
+}
+
+TEST(StoreClock, ShowsThatEveryNodeHasStoodStillThoughNoHostIsHeard) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.work(5s);
+    test.lose_host();
+    co_await test.pause_machines(5s);
+    co_await sleep_for(1s);
+    EXPECT_NE((co_await test.state()).volumes.begin()->second.doubt, Doubt::kNone);
+  });
+}
+
+// If those two are then destroyed, the catalogue is all that is left.
+TEST(StoreClock, TellsTheCatalogueOfAPauseOfCopiesThatAreCutOff) {
+  for (const bool is_paused : {false, true}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      const Timestamp before = co_await test.work(10s);
+      co_await test.leave_copies_alone_among_five();
+      test.lose_host();
+      co_await sleep_for(5s);
+      if (is_paused) co_await test.pause_machines(10s);
+      const GroupState shipped = co_await test.ship();
+      EXPECT_EQ(find_outage(unconfirmed_times(shipped), shipped.time) != nullptr, is_paused);
+      EXPECT_EQ(find_outage(unconfirmed_times(shipped), before), nullptr);
+    });
+  }
+}
+
 TEST(StoreClock, ClearsTheTimesThatSeveralHostsDisputedOnceTheyAreMended) {
   with_witnesses([](Witnesses& test) -> Task<> {
     co_await test.begin({.host = 5s});
@@ -347,6 +424,21 @@ TEST(StoreClock, IsNotAwaitedWithRightClocks) {
     EXPECT_FALSE(co_await test.holds_readers());
     const auto answer = co_await test.ask_for(time);
     EXPECT_TRUE(answer.is_exact && !answer.has_waited);
+  });
+}
+
+// Each new leader's first frames are late, and it gives way before the store could have spoken.
+TEST(StoreClock, IsNotNeededForFramesThatAreOnlyLate) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    test.slow_down(10ms, 40ms);
+    for (int i = 0; i < 3; ++i) {
+      co_await test.restart_and_write({});
+      EXPECT_TRUE(unconfirmed_times(co_await test.state()).empty());
+      co_await test.move_log();
+    }
+    const GroupState state = co_await test.state();
+    EXPECT_TRUE(unplaced_times(state).empty() && unconfirmed_times(state).empty());
   });
 }
 
@@ -448,6 +540,19 @@ TEST(StoreClock, OrAHostsThatIsALittleWrongRefusesNothing) {
     }
     EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
   });
+}
+
+TEST(StoreClock, AndAHostsThatShareAnOrdinarySkewRefuseNothing) {
+  for (const Duration skew : {-15ms, 15ms}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin({.store = skew, .host = skew});
+      co_await test.work(1s);
+      co_await test.move_log();
+      co_await test.work();
+      const GroupState state = co_await test.state();
+      EXPECT_TRUE(unplaced_times(state).empty() && unconfirmed_times(state).empty());
+    });
+  }
 }
 
 TEST(StoreClock, AndAHostsThatAreALittleWrongAlikeRefuseOnlyUntilOneIsMended) {
