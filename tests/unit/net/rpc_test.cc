@@ -124,7 +124,7 @@ TEST(Rpc, ACallerOfTheFirstVersionIsToldToUpgrade) {
     const Bytes header = encode(FirstHeader{});
     connection->send({Bytes(std::string(1, static_cast<char>(header.size()))), header, encode(Ping{})});
     const Bytes reply = co_await connection->receive();
-    EXPECT_NE(reply.text().find("version 5 of the protocol, and the caller 1: upgrade"), std::string::npos);
+    EXPECT_NE(reply.text().find("version 6 of the protocol, and the caller 1: upgrade"), std::string::npos);
   });
 }
 
