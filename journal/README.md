@@ -225,12 +225,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | Fixed |
 | [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | Fixed |
-| [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | Fixed |
 | [kill-tears-an-unacknowledged-write](bugs/kill-tears-an-unacknowledged-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
@@ -402,7 +402,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [write-in-the-second-of-a-stop-is-missed](bugs/write-in-the-second-of-a-stop-is-missed.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bugs/write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bugs/writes-made-alone-lose-their-gap.md) | Fixed |
-| [wrong-disk-is-served](bugs/wrong-disk-is-served.md) | [Open in part](../docs/known-issues.md#wrong-answers) |
+| [wrong-disk-is-served](bugs/wrong-disk-is-served.md) | Fixed |
 
 ## Access
 
@@ -658,6 +658,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [empty-node-joins-a-second-etcd](bugs/empty-node-joins-a-second-etcd.md) | [Open](../docs/known-issues.md#the-rest) |
 | [failing-seeds-are-not-traced](bugs/failing-seeds-are-not-traced.md) | [Open](../docs/known-issues.md#the-rest) |
 | [fault-model-overclaims](bugs/fault-model-overclaims.md) | [Open](../docs/known-issues.md#the-rest) |
+| [deleted-clone-pins-its-source](bugs/deleted-clone-pins-its-source.md) | Fixed |
+| [fill-of-a-sparse-volume-fills-the-file-system](bugs/fill-of-a-sparse-volume-fills-the-file-system.md) | Fixed |
 | [fill-from-latest-opens-a-gap](bugs/fill-from-latest-opens-a-gap.md) | [Open](../docs/known-issues.md#the-rest) |
 | [gap-of-a-bypass-begins-at-the-outage](bugs/gap-of-a-bypass-begins-at-the-outage.md) | [Open](../docs/known-issues.md#the-rest) |
 | [planned-move-refuses-some-times](bugs/planned-move-refuses-some-times.md) | [Open](../docs/known-issues.md#the-rest) |
@@ -671,7 +673,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [absent-objects-leave-a-comparison-unproven](bugs/absent-objects-leave-a-comparison-unproven.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [failover-in-a-store-outage-hides-the-lag](bugs/failover-in-a-store-outage-hides-the-lag.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [held-back-latest-shows-protected](bugs/held-back-latest-shows-protected.md) | Fixed |
-| [interrupted-check-leaves-moments-unproven](bugs/interrupted-check-leaves-moments-unproven.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [interrupted-check-leaves-moments-unproven](bugs/interrupted-check-leaves-moments-unproven.md) | Fixed |
 | [lag-is-unknown-after-a-half-stored-commit](bugs/lag-is-unknown-after-a-half-stored-commit.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [overloaded-machine-misses-two-bounds](bugs/overloaded-machine-misses-two-bounds.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [standby-prints-a-protect-that-is-refused](bugs/standby-prints-a-protect-that-is-refused.md) | [Fixed in part](../docs/known-issues.md#the-rest) |

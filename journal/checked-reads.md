@@ -1,5 +1,7 @@
 # A disk that `--from` names gives its point's bytes, or nothing
 
+The last part, [one rule for every disk](#one-rule-for-every-disk), is what holds today. The parts before it are the first design, which it replaced.
+
 ## The problem
 
 A wrong disk [was served](bugs/wrong-disk-is-served.md) until the check reached the difference, and after that too. Its moments had to be refused from the first unchecked read, and a failed check [took back](bugs/failed-check-takes-back-exact-moments.md) those before it.
@@ -52,6 +54,33 @@ The consent must be no older than the point. The time at which the check began w
 A check that has lost its map cannot tell the application's bytes from the disk's. The log's ranges do not give the map back, since they include what was copied unchecked. An old copy of the map would fail a sound disk at each range written since.
 So the disk is withheld as after a difference. It is still copied, and a rollback or a consent ends that. The price is a stopped application on a sound disk, if the state directory was full at a restart during the check.
 
-## What is left
+## One rule for every disk
 
-A verified disk that has rotted since [is read](bugs/standby-vouches-for-a-rotten-disk.md) until the check finds that.
+That design left four bugs. A verified disk that had rotted [was read](bugs/standby-vouches-for-a-rotten-disk.md), and its moments [taken back](bugs/failed-check-takes-back-exact-moments.md). An old `--supersede` [freed reads](bugs/wrong-disk-is-served.md). And what a copy had taken unchecked [could stay unproven](bugs/interrupted-check-leaves-moments-unproven.md).
+Each came from a way by which unchecked bytes could leave the disk, and each way had its own bookkeeping.
+
+Now a pending range *is* the origin, for every reader, as in a fill. So nothing that the check finds can change what a client or history was given. The checksums of overwritten bytes are gone, and so are the verdict's gap, the withheld disk, the marks of verified images, and the patience after which damage let a read through.
+Above, "serve what differs from history" was turned down since the disk would never be whole. That is still so, but it is the operator's to mend at leisure, and no reason to stop an application.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| A write that a crash cut short leaves a range that cannot be compared | The origin's bytes are written there through the write path | A raw write, as a fill makes. It moves a file's time, and changes sampled pages, behind the log. The proof after a crash would take that for another program's write, or would have to be switched off during every check |
+| The map is lost, or 0.5.0 began the check | The disk counts as unknown, and is compared whole with the log's end. A sound one goes on with no operator | A refusal, as of a half-filled disk, which would stop sound disks too. Going on with 0.5.0's map: it may have copied a wrong range, which history then has while clients get the origin's |
+| The disk was changed while no splitter ran | The same | Going on. Pending ranges would hide half of what the other program wrote |
+| Which `--supersede` gives a check up | One that is no earlier than its start, which the note now has | The point's time, which let an old option through |
+| How `wait --checked` hears of a difference | It asks the splitter, once a second | A record in the log. Nothing that the log vouches for depends on it |
+| The state directory takes no writes | A write to a pending range fails, as in a fill | Keeping the entry in memory, as before. After a crash the range would be pending again, and would now read as the origin, which undoes an acknowledged write |
+
+### What it costs
+
+`bench.second_site` ran three times on each side, alternately, on a quiet machine of 32 cores.
+
+| From losing the site until | Before this rule | With it |
+| --- | --- | --- |
+| The bucket is adopted | 15.2 to 16.0 s | 14.8 to 16.2 s |
+| PostgreSQL has committed | 33.0, 33.2 and 34.0 s | 32.1, 33.3 and 34.0 s |
+
+**Both miss the target of 30 s,** and an earlier release took 20 s. That they are equal does not show that the rule is free. The benchmark reaches the standby's images through links, and by reading, the first design did not know those as verified, and so checked their reads too.
+So checked reads probably cost the 12 s. That was not traced, and checksums beside the standby's disks are not built.
+
+A first write to a pending range takes three syncs of the state directory, where it took one and a read of the disk. A piece that a write has cut into is compared by downloading the rest of it.

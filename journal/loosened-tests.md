@@ -693,3 +693,13 @@ Not yet checked.
 | The simulator, `lab/promises`, the second checker and `bench/storm.py` no longer excuse an unconfirmed time by a node's failure. The simulator wants a wrong clock within the stretch | [While the clocks agree, no time is refused](evidence-against-labels.md). Stricter | Not yet checked |
 | `GoneBack.AfterEveryCopyHasStoodStill...` now wants a doubt after 1 s in which the copies' clocks stood still. `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill` replaces the known issue's test | [That is fixed](bugs/every-copy-reverted-is-called-exact.md#any-clock-that-went-on). Stricter | Not yet checked |
 | Frames that tests make by hand carry a time and a bound | Without them the leader asks for the host's clock first, and the tests would not reach what they check | Not yet checked |
+
+## A `--from` disk reads as its point
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `WrongDisk.*`, `Origin.AWrongByte...`, `Comparison.OfAnotherDisk...` and `test_a_large_disk_is_checked...` want the point's bytes and no gap, where they wanted an I/O error and a gap. A difference is asked of the splitter, and a restore mends it | Follows [the rule](checked-reads.md#one-rule-for-every-disk). They now also ask that the disk's own byte stays | Not yet checked |
+| `WrongDisk.AConsentFreesAReadInABypass...` is gone, and the one for a `gap` group no longer wants a later verdict. Nor does the case `way-back-follows-a-lone-read...`, which asks instead that the moment with the wrong bytes is refused | A consent now ends the check. The read must still be inside a gap | Not yet checked |
+| `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Not yet checked |
+| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | Not yet checked |
+| The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Not yet checked |

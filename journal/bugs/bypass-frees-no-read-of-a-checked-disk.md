@@ -28,4 +28,4 @@ That cost was [a bug of its own](wrong-disk-is-served.md). The read now waits ag
 
 ## Tests
 
-`WrongDisk.AConsentFreesAReadInABypassAndNoLaterMomentIsExact`, `WrongDisk.AConsentFreesAReadInAGapGroupAndNoLaterMomentIsExact`, and `tests/known_issues/fixed/bypass-frees-no-read-of-a-checked-disk.py`.
+`WrongDisk.WhatAConsentFreesWithoutTheClusterIsInAGap`, and `tests/known_issues/fixed/bypass-frees-no-read-of-a-checked-disk.py`.

@@ -1,6 +1,6 @@
 # A failed check takes back moments that were served as exact
 
-**Found by** a model, by reading its own [fix](../exact-or-refused.md). **State:** fixed, but for a disk that a restore or a standby had verified.
+**Found by** a model, by reading its own [fix](../exact-or-refused.md). **State:** fixed.
 
 ## How it showed
 
@@ -10,18 +10,16 @@ A moment during a disk's check can be served as exact, and fall into a gap when 
 
 Such a moment counts as exact while the application has read only checked ranges, but a failed check opened its gap from the start.
 
-## The fix
+## The first fix
 
 [Reads are now checked](../checked-reads.md), so such a moment is the point with the application's writes, whatever the disk held. The gap begins where the moments stopped being exact: at the first copy of something unchecked, or else at the finding.
 
-## What is left
+That left out a disk that a restore or a standby had verified. It was read unchecked, so its gap still began at the start. We had preferred that to a slower failover.
 
-A verified disk is read unchecked, and its moments count as exact. If it has rotted since, the application may have read that, so the gap still begins at the start.
-Keeping those moments would hide that. Checking its reads would close it, but every failover would then wait for the store, as a fill does: 33 to 82 s to PostgreSQL's first commit, [against 20 s](../first-write.md#what-it-does).
+## The fix
 
-Until the check reaches the rot, [nothing that the host has](standby-vouches-for-a-rotten-disk.md#what-any-fix-must-give-up) tells such a disk from a sound one. So a moment of that time gets the same answer for both.
-If that is a refusal, no failover has a point until all of its disks have been read. If it is "exact", then for the rotten disk it must later be taken back, or stay though the application may have written on top of wrong bytes. Taking it back is the least harm. No second model has checked this argument.
+[No unchecked byte leaves any disk](../checked-reads.md#one-rule-for-every-disk), so a difference opens no gap at all.
 
 ## Tests
 
-`WrongDisk.ItsMomentsStayExactAndARollbackMendsItWithEveryWrite`. `KnownIssue.AVerifiedDiskThatFailsItsCheckKeepsItsExactMoments` is expected to fail.
+`WrongDisk.ItsMomentsStayExactAndARestoreMendsItWithEveryWrite`, `WrongDisk.ACopyTakesThePointsBytes`. The simulator's mover no longer excuses a gap or an unproven moment of a wrong disk.

@@ -15,7 +15,7 @@ Zeros are what an unfilled range holds, and a range that was begun may hold anyt
 On a device, a range that the fill had begun is now tested too. Its own writes are no longer listed as begun there, and just before it writes a range, each byte must be zero or the point's. That also saves a sync.
 A range that a client had begun is still overwritten. So is a file's, within the minute in which its times do not tell: a file is judged at the start, when the point's bytes are not at hand.
 
-These were weighed for the rest, and none was built.
+These were weighed for the rest at first, and none was built.
 
 | For | Option | Why not |
 | --- | --- | --- |
@@ -24,6 +24,31 @@ These were weighed for the rest, and none was built.
 | A file's begun range | Judge it late, as a device's | A file that was written after a kill would be served with errors, where it is now refused unchanged. Having both needs a field in the map for who began a range |
 | The map's last entry | Write each entry twice | A third sync for each first write, against a power cut and rot together |
 
-## Test
+## The fix
 
-`KnownIssue.AFillOverwritesWhatItCannotTell` is expected to fail, with zeros. `HalfFilled.AnotherProgramsDataStaysWhereADevicesFillWasCutShort` has its former story.
+| For | |
+| --- | --- |
+| A range that was begun | The fill reads it first. Bytes that are neither zeros nor the point's are saved in the state directory, and then replaced. So nothing is lost, and no clone is stranded. The price is a small file after a kill that cut a client's write short |
+| The map's last entry | The note is saved before a write is answered in a range that has left the map since the last such save. A map that has lost that entry then has more bytes than the note allows. It is the third sync after all |
+
+The rotten entry need not be the write's own. If the fill or a read had just taken the range out of the map, the write made no entry, and was undone all the same. The first plan missed that.
+
+A second copy of each entry would need no third sync. But it must lie in another sector to outlast rot, which is a new format, and would not show a map that was put back from a copy.
+
+## Why no design could mend the rest
+
+What is left is another program's zeros, written to a range that the fill has yet to reach, where the kernel reports nothing: on a device while no splitter runs, or in a file just after a kill.
+
+| | One history | The other |
+| --- | --- | --- |
+| 1 | A fill begins on a device that holds only zeros, and its splitter is killed | The same |
+| 2 | Nothing happens | Another machine writes zeros to an unfilled range |
+| 3 | The splitter starts | The same |
+
+At step 3 the device, the state directory and the log are equal, bit for bit. In the first history the range must be filled, so in the second it is. The fill then destroys no bit that the disk did not have before step 2.
+Only a disk with no zeros in its unfilled ranges would differ. That needs all of it written before it is served, and is then a restore and no fill. Even so, a program could write what is there already.
+
+## Tests
+
+`HalfFilled.WhatLiesWhereAWriteWasCutShortIsKeptInTheStateDirectory`, `HalfFilled.AMapWhoseLastEntryHasRottedUndoesNoAcknowledgedWrite`, `HalfFilled.AnotherProgramsDataStaysWhereADevicesFillWasCutShort`.
+`KnownIssue.AFillOverwritesWhatItCannotTell` is expected to fail, with zeros.

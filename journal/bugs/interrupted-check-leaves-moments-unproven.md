@@ -1,6 +1,6 @@
 # An interrupted check leaves sound moments unproven
 
-**Found by** a model, by reading its own [fix](store-without-its-disk-fails-a-sound-check.md). **State:** fixed in part.
+**Found by** a model, by reading its own [fix](store-without-its-disk-fails-a-sound-check.md). **State:** fixed.
 
 ## How it showed
 
@@ -15,6 +15,10 @@ The check gives that part up, and copies it from the disk, after which it cannot
 [Checked reads](../checked-reads.md) narrowed it: moments are now exact without the check's verdict, unless something unchecked was copied or read.
 For the rest, the check would have to keep checksums of what it gives up, and compare them if the objects return. But once the disk's bytes are copied, nothing keeps the point's packs wanted, and the log has no record that makes an unproven stretch exact again.
 
-## Test
+## The fix
 
-`KnownIssue.AnInterruptedCheckLeavesMomentsUnproven` is expected to fail.
+[A copy takes the origin's bytes](../checked-reads.md#one-rule-for-every-disk), so no moment waits for the check's verdict, and a check gives nothing up by itself.
+
+## Tests
+
+`Check.ItWaitsForObjectsThatAreAway`, `Check.AWriteOverSuchASectorCostsNoMoment`, `Origin.ACheckThatHasLostItsMapGoesByAllOfTheDisk`.

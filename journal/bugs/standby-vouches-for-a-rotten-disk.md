@@ -1,6 +1,6 @@
 # A standby vouches for a rotten disk
 
-**Found by** a model tester, among the manual's limits. **State:** open.
+**Found by** a model tester, among the manual's limits. **State:** fixed.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Rot leaves no trace, a pass takes days, and a failover reads nothing first, so t
 
 `recover --test` now reads the standby's disks, and a step reads what it replaces on a device. Neither helps with rot that comes later: only the splitter can check a range before its first read.
 
-It now does so for a disk that no standby vouches for, and [that case](standby-only-warns-of-an-uncounted-device.md) shows the wrong bytes refused. Doing it for every standby's disk is one line, and was not taken: each first read would then wait for the store, as during a fill, which is what a standby is there to spare. A fix that keeps both needs checksums that the standby keeps beside its disks, and the splitter reads.
+It first did so only for a disk that no standby vouches for, and [that case](standby-only-warns-of-an-uncounted-device.md) shows the wrong bytes refused. Doing it for every standby's disk is one line, and was not taken at first: each first read would then wait for the store, as during a fill, which is what a standby is there to spare. A fix that keeps both needs checksums that the standby keeps beside its disks, and the splitter reads.
 
 ## What any fix must give up
 
@@ -29,6 +29,10 @@ At step 4 the two differ only in those bytes, so the splitter must compare them 
 That is a new stored file, which each step of a standby must keep atomic with its disk. It would move the window and not close it: once the check has ended, a flipped bit of any primary is served, as from any disk without checksums.
 So this is that same exposure, begun earlier. It is a choice, and no impossibility. No second model has checked this argument.
 
-## Test
+## The fix
 
-`tests/known_issues/wrong/standby-vouches-for-a-rotten-disk.py` is expected to fail.
+[No disk is exempt any more](../checked-reads.md#one-rule-for-every-disk). A failover then [takes 33 s](../checked-reads.md#what-it-costs-1), where it took 20. Checksums beside the disks could win that back, and are not built.
+
+## Tests
+
+`tests/known_issues/fixed/standby-vouches-for-a-rotten-disk.py`, and `Origin.AWrongByteCostsNoMomentWhetherOrNotItIsOverwritten`.

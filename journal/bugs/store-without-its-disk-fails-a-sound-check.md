@@ -16,4 +16,4 @@ Only a difference, which has a type of its own, fails a check. All else is put o
 
 ## Test and cost
 
-`Check.ItWaitsForObjectsThatAreAway`, `WhatHistoryHasLostForGoodIsCopiedFromTheDisk`, `ItWaitsForASectorThatCannotBeRead` and `ItOutlastsAStateDirectoryThatTakesNoWrites`. A pack that a working store lacks for longer, and that then returns, still costs those moments their proof.
+`Check.ItWaitsForObjectsThatAreAway`, `WithConsentWhatHistoryHasLostIsCopiedFromTheDisk`, `ItWaitsForASectorThatCannotBeRead` and `ItOutlastsAStateDirectoryThatTakesNoWrites`. A pack that a working store lacks for longer, and that then returns, still costs those moments their proof.

@@ -20,4 +20,4 @@ Dating the use in the log instead would have changed how stored records replay.
 
 ## Tests
 
-[The case](../../tests/known_issues/fixed/way-back-follows-a-lone-read-of-a-wrong-disk.py), and `WrongDisk.AConsentFreesAReadInAGapGroupAndNoLaterMomentIsExact`, which now asks for the moment just after the read.
+[The case](../../tests/known_issues/fixed/way-back-follows-a-lone-read-of-a-wrong-disk.py), and `WrongDisk.WhatAConsentFreesWithoutTheClusterIsInAGap`, which now asks for the moment just after the read.

@@ -10,16 +10,18 @@
 
 A read did not wait for the check of its range, and a disk that had failed its check was served on.
 
-## The fix
+## The first fix
 
 A read of a pending range first compares it with the point's bytes. A disk that fails its check gets no more clients until a rollback, a `--supersede` or another disk. [The decision](../checked-reads.md) has the options and the cost.
 
 Two ways through were left at first, and [are closed](../checked-reads.md#without-the-cluster-or-the-map): a volume that went on alone, and a check that had lost its map.
 
+A second model rejected that as incomplete: a `--supersede` that was left on the command line, and was later than the point, still freed reads while the cluster was away.
+
+## The fix
+
+The note has the time at which the check began, and no earlier `--supersede` counts. A wrong disk is no longer withheld, but [reads as its point](../checked-reads.md#one-rule-for-every-disk).
+
 ## Tests
 
-`tests/unit/splitter/wrong_disk_test.cc`, and `tests/known_issues/fixed/wrong-disk-is-served.py`. The simulator's mover now fails a seed in which a client reads a wrong disk's flaw without consent, with no excuse for either.
-
-## A second model's check
-
-It rejected calling this fixed, so it is fixed in part. [The known issues](../../docs/known-issues.md) have what is left.
+`WrongDisk.OnlyAConsentThatIsLaterThanItsCheckServesIt`, the rest of `tests/unit/splitter/wrong_disk_test.cc`, and `tests/known_issues/fixed/wrong-disk-is-served.py`. The simulator's mover fails a seed in which a client reads a wrong disk's flaw without consent.

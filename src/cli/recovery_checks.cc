@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "node/history/origins.h"
 #include "protocol/digest_messages.h"
 #include "protocol/orders.h"
@@ -177,8 +179,32 @@ Task<> wait_until_checked(ClusterClient& cluster, std::string group, std::vector
   for (;; co_await sleep_for(kCheckPause)) {
     const std::vector<VolumeView> views = co_await wait_until_served(cluster, group, volumes, patience);
     if (std::ranges::all_of(views, is_checked)) break;
+    const auto states = std::views::transform(views, &VolumeView::state);
+    co_await require_no_difference(cluster, group, {states.begin(), states.end()});
   }
   co_await cluster.call_any(JudgeFillsRequest{group}, kPatience);
+}
+
+Task<> require_no_difference(ClusterClient& cluster, std::string group, std::vector<VolumeState> volumes) {
+  std::erase_if(volumes,
+                [](const VolumeState& volume) { return !volume.unchecked_since || !volume.attached; });
+  co_await parallel_for(volumes.size(), volumes.size(), [&](size_t i) -> Task<> {
+    OrderStatus status;
+    try {
+      status = co_await give_order(cluster, group, volumes[i].name, {}, kOrderPollLasts);
+    } catch (const Error& error) {
+      // A host may ask only about its own.
+      if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kDenied) throw;
+    }
+    if (status.ranges.empty()) co_return;
+    throw Error(
+        ErrorCode::kInGap,
+        "a disk was not as claimed: that of {0}/{1} on {2} differs from its `--from` at offset {3}. "
+        "Clients get the point's bytes there, from the store, and history is exact\nTo mend the disk, "
+        "stop its splitter, run `varve restore {0}@latest --onto {1}=PATH`, and start with the "
+        "`--from` that this prints",
+        group, volumes[i].name, volumes[i].host, status.ranges.front().offset);
+  });
 }
 
 void require_not_found_wrong(const std::string& group, const VolumeState& volume) {

@@ -44,6 +44,10 @@ std::optional<standby::Held> present_of(std::span<const VolumeView> served);
 Task<> wait_until_checked(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
                           bool were_in_use, Duration patience);
 
+// Throws kInGap if the splitter of a volume that is being checked has found its disk to differ. One that does
+// not answer is passed over.
+Task<> require_no_difference(ClusterClient& cluster, std::string group, std::vector<VolumeState> volumes);
+
 // Throws kInGap.
 void require_not_found_wrong(const std::string& group, const VolumeState& volume);
 

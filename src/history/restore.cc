@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "history/block_sample.h"
 #include "history/extent_sorter.h"
 #include "history/tail.h"
 
@@ -61,12 +62,7 @@ class Restore {
     }
     co_await parallel_for(parts.size(), kPartsInFlight, [&](size_t i) { return list(parts[i]); });
     if (options_.list_parts) co_await options_.list_parts(std::bind_front(&Restore::take, this));
-    try {
-      target_.expect(total_);
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kNoSpace || !moment_.drop_tail_copy()) throw;
-      target_.expect(total_);
-    }
+    co_await require_room();
     if (auto& scratch = moment_.source().archive().packs.scratch()) {
       const uint64_t room = target_.free_room();  // Scratch may be taking the same room.
       scratch->take_at_most((room - std::min(room, total_ - done_)) / 2);
@@ -84,6 +80,28 @@ class Restore {
   }
 
  private:
+  bool has_room_for(uint64_t bytes) {
+    try {
+      target_.expect(bytes);
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kNoSpace) throw;
+      return false;
+    }
+  }
+
+  Task<> require_room() {
+    if (has_room_for(total_) || (moment_.drop_tail_copy() && has_room_for(total_))) co_return;
+    const double share = co_await sample_.share_of_data(moment_);
+    target_.expect(static_cast<uint64_t>(share * static_cast<double>(total_)));
+    scattered_.clear();  // Laying them out would give their zeros room.
+  }
+
+  void count(const Extent& extent) {
+    total_ += extent.length;
+    sample_.add(extent);
+  }
+
   Task<> list(SpotRange part) {
     const VolumeId volume = part.from.volume;
     for (uint64_t at = part.from.offset; at < part.to.offset;) {
@@ -97,7 +115,7 @@ class Restore {
       for (const Extent& extent : scan.extents) {
         skip_to(extent.offset);
         at = extent.end();
-        total_ += extent.length;
+        count(extent);
         if (may_be_kept(extent)) written.push_back(extent);
       }
       skip_to(scan.end.offset);
@@ -119,7 +137,7 @@ class Restore {
     Extents holes;
     std::ranges::copy_if(extents, std::back_inserter(holes), &Extent::is_zeros);
     std::erase_if(extents, std::mem_fn(&Extent::is_zeros));
-    for (const Extent& extent : extents) total_ += extent.length;
+    for (const Extent& extent : extents) count(extent);
     std::ranges::copy(scattered_runs(extents), std::back_inserter(scattered_));
     if (!holes.empty()) co_await target_.zero(std::move(holes));
     const auto turn = co_await sorting_.acquire();
@@ -188,6 +206,7 @@ class Restore {
   ExtentSorter sorter_;
   Semaphore sorting_{1};
   Extents scattered_;
+  BlockSample sample_;
   bool is_saving_ = false;
   Instant saved_at_ = now();
   uint64_t total_ = 0;

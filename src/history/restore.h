@@ -13,8 +13,8 @@ class RestoreTarget {
  public:
   virtual ~RestoreTarget() = default;
 
-  // How many bytes are not zeros, those of an earlier run too. It comes before any write, and may refuse
-  // them.
+  // At most so many bytes are not zeros, those of an earlier run too. It comes before any write, and may
+  // refuse them. It is then asked again, with an estimate.
   virtual void expect(uint64_t bytes) = 0;
 
   // What is free in the file systems in which those bytes take room, if they take any.

@@ -6,7 +6,6 @@
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/image_target.h"
-#include "history/verified_disk.h"
 
 namespace varve {
 namespace {
@@ -256,10 +255,6 @@ class ManyRestore {
       target->publish();
       naming_.pass(place);
       co_await target->sync_names();
-      co_await offload(Pool::kBlocking, [&] {
-        for (const auto& [id, volume] : note.volumes)
-          mark_verified(target->path_of(volume), group.name + "/" + volume.name, note.position);
-      });
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target->abandon();
       throw;

@@ -51,7 +51,7 @@ Task<bool> Mover::move_to_a_new_disk() {
   const std::string from = group_.id == source_.id ? "" : source_.name + "/v@";
   options_.claims[group_.name] = from + origin_.bookmark;
   spdlog::info("{} moves to a new disk, from {}{}: fills {}, wrong {}, loses its map {}", group_.name, from,
-               origin_.bookmark, options_.fills, is_wrong_, loses_its_map_);
+               origin_.bookmark, options_.fills, flaw_.has_value(), loses_its_map_);
   try {
     for (uint64_t lives = world_.below(5); lives > 0; --lives) {
       co_await live_briefly();
@@ -77,22 +77,22 @@ Task<bool> Mover::move_to_a_new_disk() {
 
 void Mover::choose_disk() {
   options_ = {.fills = world_.chance(0.6), .checked_first = 4 * kKiB};
-  is_wrong_ = !options_.fills && world_.chance(0.5);
+  const bool is_wrong = !options_.fills && world_.chance(0.5);
   loses_its_map_ = world_.chance(0.15);
   keepsakes_.clear();
   if (world_.chance(0.5)) state_.wipe();
-  saved_ = origin_.image;
-  unseen_flaw_.reset();
-  may_read_flaw_ = has_lost_its_map_ = false;
-  if (is_wrong_) {
-    unseen_flaw_ = options_.checked_first + world_.below(saved_.size() - options_.checked_first);
-    ++saved_[*unseen_flaw_];
+  sent_ = saved_ = origin_.image;
+  Image content = saved_;
+  flaw_.reset();
+  has_lost_its_map_ = false;
+  if (is_wrong) {
+    flaw_ = options_.checked_first + world_.below(saved_.size() - options_.checked_first);
+    ++content[*flaw_];
   }
-  sent_ = saved_;
   const auto kind = world_.chance(0.3) ? SimPrimary::Kind::kDevice : SimPrimary::Kind::kFile;
   disk_.emplace(world_, options_.fills && world_.chance(0.5) ? 0 : saved_.size(), kind);
   disk_->slowest = spread(world_, 100us, 30ms);
-  if (!options_.fills) disk_->tamper(make_write(0, Bytes(Image(saved_))));
+  if (!options_.fills) disk_->tamper(make_write(0, Bytes(std::move(content))));
 }
 
 Task<> Mover::live(Work work) {
@@ -107,19 +107,14 @@ Task<> Mover::live(Work work) {
       co_await splitter.start();
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kUnavailable) continue;  // A new host does not wait for the cluster.
-      throw;
-    }
-    try {
-      co_await work(*splitter.exports().begin()->second);
-    } catch (const Error& error) {
-      const bool may_be_withheld = is_wrong_ || (has_lost_its_map_ && !options_.fills);
-      if (!may_be_withheld ||
-          std::string_view(error.what()).find("failed the check") == std::string_view::npos)
+      if (!has_lost_its_map_ || options_.fills || options_.supersedes_until == Timestamp::max() ||
+          std::string_view(error.what()).find("--supersede") == std::string_view::npos)
         throw;
       options_.supersedes_until = Timestamp::max();  // Its operator takes the disk as it is.
-      may_read_flaw_ = true;
+      if (const auto flaw = std::exchange(flaw_, std::nullopt)) saved_[*flaw] = origin_.image[*flaw] + 1;
       continue;
     }
+    co_await work(*splitter.exports().begin()->second);
     if (world_.chance(0.5)) co_await splitter.stop();
     co_return;
   }
@@ -133,7 +128,7 @@ Task<> Mover::live_briefly() {
     if (source_.id != group_.id)
       co_await deliver(estate_.admin.call_any(DeleteGroupRequest{source_}, 1s), Promise<Done>());
     while (world_.chance(0.8)) {
-      if (const auto keepsake = co_await keep()) co_await judge(keepsakes_.emplace_back(*keepsake), false);
+      if (const auto keepsake = co_await keep()) co_await judge(keepsakes_.emplace_back(*keepsake));
       co_await use(volume);
     }
   };
@@ -151,6 +146,11 @@ Task<> Mover::live_briefly() {
 
 Task<> Mover::settle_down(nbd::Export& volume) {
   co_await use(volume);
+  if (flaw_) {  // Its check would never end.
+    co_await sleep_for(spread(world_, 1ms, 4s));
+    co_await read(volume, {0, saved_.size()});
+    co_await write(volume, {*flaw_, 1}, false);
+  }
   for (;; co_await sleep_for(200ms)) {
     const auto status =
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
@@ -164,10 +164,10 @@ Task<> Mover::settle_down(nbd::Export& volume) {
   std::optional<Keepsake> next;
   while (!(next = co_await keep())) co_await sleep_for(200ms);
   for (const Keepsake& keepsake : keepsakes_) {
-    co_await judge(keepsake, true);
+    co_await judge(keepsake);
     co_await unpin(group_.name, keepsake.bookmark);
   }
-  co_await judge(origin_ = *next, true);
+  co_await judge(origin_ = *next);
   if (world_.chance(0.5)) co_await use(volume);
 }
 
@@ -181,25 +181,22 @@ Task<> Mover::use(nbd::Export& volume) {
       const bool is_in_doubt =
           !std::equal(&saved_[range.offset], saved_.data() + range.end(), &sent_[range.offset]);
       if (is_in_doubt || world_.chance(0.3)) co_await read(volume, range);
-      const bool zeros = world_.chance(0.2);
-      const Bytes content(zeros ? Image(range.length) : noise(world_, range.length));
-      put(sent_, range.offset, content);
-      if (has_flaw(range) && sent_[*unseen_flaw_] == saved_[*unseen_flaw_]) may_read_flaw_ = true;
-      co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
-      put(saved_, range.offset, content);
-      if (has_flaw(range)) unseen_flaw_.reset();
-      ++estate_.tally.writes;
+      co_await write(volume, range, world_.chance(0.2));
     }
   });
 }
 
+Task<> Mover::write(nbd::Export& volume, Range range, bool zeros) {
+  const Bytes content(zeros ? Image(range.length) : noise(world_, range.length));
+  put(sent_, range.offset, content);
+  co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
+  put(saved_, range.offset, content);
+  if (flaw_ >= range.offset && flaw_ < range.end()) flaw_.reset();
+  ++estate_.tally.writes;
+}
+
 Task<> Mover::read(nbd::Export& volume, Range range) {
   const Bytes content = co_await volume.read(range.offset, range.length);
-  if (has_flaw(range)) {
-    const uint64_t at = *std::exchange(unseen_flaw_, std::nullopt);
-    require(may_read_flaw_ || content.data()[at - range.offset] != saved_[at],
-            "{} serves a byte that its point lacks, at offset {}", group_.name, at);
-  }
   for (uint64_t at = range.offset; const uint8_t byte : content.view()) {
     require(byte == saved_[at] || byte == sent_[at], "{} has a wrong byte at offset {}", group_.name, at);
     saved_[at] = sent_[at] = byte;
@@ -212,24 +209,18 @@ Task<std::optional<Mover::Keepsake>> Mover::keep() {
   const CreateBookmarkRequest request{
       .name = fmt::format("b{}", world_.random()), .pinned = true, .token = world_.random()};
   if (!co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, 5s))) co_return std::nullopt;
-  co_return Keepsake{request.name, saved_, unseen_flaw_};
+  co_return Keepsake{request.name, saved_};
 }
 
-// A wrong disk's moment is what its application had seen, or is refused. Until its check has ended, it may be
-// unproven instead. A check that has lost its map never ends.
-Task<> Mover::judge(Keepsake keepsake, bool is_final) {
+Task<> Mover::judge(Keepsake keepsake) {
   while (true) {
     try {
       const RestoredPoint point = co_await restore_point(estate_, group_.name, keepsake.bookmark, false);
       ++estate_.tally.restores;
-      Image as_seen = keepsake.image;
-      if (keepsake.unseen_flaw) as_seen[*keepsake.unseen_flaw] = origin_.image[*keepsake.unseen_flaw];
-      const Image& image = point.images.at("v");
-      co_return require(image == keepsake.image || image == as_seen ||
-                            (is_wrong_ && (!is_final || has_lost_its_map_) && point.caveats.is_unproven),
-                        "{}@{} is not what its disk held", group_.name, keepsake.bookmark);
+      co_return require(point.images.at("v") == keepsake.image, "{}@{} is not what its volume held",
+                        group_.name, keepsake.bookmark);
     } catch (const Error& error) {
-      if (error.code() == ErrorCode::kInGap && (is_wrong_ || has_lost_its_map_)) co_return;
+      if (error.code() == ErrorCode::kInGap && has_lost_its_map_) co_return;
       if (error.code() != ErrorCode::kUnavailable) throw;
     }
     co_await sleep_for(200ms);

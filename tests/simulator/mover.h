@@ -21,7 +21,6 @@ class Mover {
   struct Keepsake {
     std::string bookmark;
     Image image;
-    std::optional<uint64_t> unseen_flaw;
   };
   using Work = std::function<Task<>(nbd::Export&)>;
 
@@ -32,10 +31,10 @@ class Mover {
   Task<> live_briefly();
   Task<> settle_down(nbd::Export& volume);
   Task<> use(nbd::Export& volume);
+  Task<> write(nbd::Export& volume, Range range, bool zeros);
   Task<> read(nbd::Export& volume, Range range);
-  bool has_flaw(Range range) const { return unseen_flaw_ >= range.offset && unseen_flaw_ < range.end(); }
   Task<std::optional<Keepsake>> keep();
-  Task<> judge(Keepsake keepsake, bool is_final);
+  Task<> judge(Keepsake keepsake);
   Task<> unpin(std::string group, std::string bookmark);
 
   Estate& estate_;
@@ -46,10 +45,8 @@ class Mover {
   SimDisk state_{world_};
   std::optional<SimPrimary> disk_;
   splitter::SplitterOptions options_;
-  bool is_wrong_ = false;                // The disk does not hold its origin.
-  std::optional<uint64_t> unseen_flaw_;  // Where it is wrong, until the application has read or written that.
+  std::optional<uint64_t> flaw_;  // Where the disk does not hold its origin, until that is overwritten.
   bool has_lost_its_map_ = false;
-  bool may_read_flaw_ = false;  // Its operator has consented, or nothing tells that byte from a write.
   bool loses_its_map_ = false;
   Image saved_;  // Each byte of the volume is as in one of these two.
   Image sent_;

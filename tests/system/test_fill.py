@@ -5,7 +5,7 @@ import random
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import ExitStack, suppress
 
 import nbd
 import pytest
@@ -330,32 +330,28 @@ def test_a_clone_shares_its_sources_packs_and_outlives_it(lab):
 @pytest.mark.parametrize("is_wrong", [False, True])
 def test_a_large_disk_is_checked_while_it_is_served(lab, is_wrong):
     content = lose_a_volume(lab, size=96 * MiB)
-    content[-1] ^= is_wrong
-    lab.primary("g/v").write_bytes(content)
+    lab.primary("g/v").write_bytes(content[:-1] + bytes([content[-1] ^ is_wrong]))
     uploaded = lab.status()["store"]["uploaded_bytes"]
     host = lab.protect("g/v", holds="g@b", wait=False)
-    with suppress(nbd.Error) if is_wrong else nullcontext():  # The check may have failed already.
-        write(host.client("g/v"), content, len(content) - 5, b"first")
-    lab.varve("wait", "g", "--checked", "--timeout=180s", expect=4 if is_wrong else 0)
+    write(host.client("g/v"), content, len(content) - 6, b"first")
+    verdict = lab.varve("wait", "g", "--checked", "--timeout=180s", expect=4 if is_wrong else 0)
     for state in ("protected", "shipped"):
         lab.wait("g", state)
-    assert ("does not hold g@" in host.log.read_text()) == is_wrong
-    if is_wrong:
-        with pytest.raises(nbd.Error):
-            host.client("g/v")
-        wait_until(lambda: "--supersede " in trouble(lab), "status to name the way on")
-        host.command += ["--supersede", trouble(lab).split("--supersede ")[1].split("`")[0]]
-        host.stop()
-        host.start()
     assert host.client("g/v").pread(MiB, len(content) - MiB) == content[-MiB:]
-    assert ("varve rollback" in lab.varve("group", "show", "g").stdout) == is_wrong
     group = lab.group("g")
-    assert len(group["gaps"]) in ((1, 2) if is_wrong else (1,))
-    assert not group["unproven"] and not group["suspect"]
+    assert len(group["gaps"]) == 1 and not group["unproven"] and not group["suspect"]
     assert image(lab, "g@latest") == content
-    assert lab.status()["store"]["uploaded_bytes"] - uploaded < MiB
     if is_wrong:
-        see_to_trouble(lab, host, "failed the check")
+        wait_until(lambda: "differs from its `--from`" in trouble(lab), "status to show it")
+        assert "varve restore g@latest --onto v=PATH" in verdict.stderr
+        host.stop()
+        assert lab.primary("g/v").read_bytes()[-1] != content[-1]
+        restored = lab.json("restore", "g@latest", "--onto", f"v={lab.primary('g/v')}", "--yes")
+        host.command = [word.replace("g@b", f"g@position:{restored['position']}") for word in host.command]
+        host.start()
+        lab.wait("g", "checked")
+    assert lab.primary("g/v").read_bytes() == content
+    assert lab.status()["store"]["uploaded_bytes"] - uploaded < MiB
     wait_until(lambda: pins(lab) == ["b"], "the pin to go")
     assert not trouble(lab)
 

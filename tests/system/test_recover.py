@@ -366,7 +366,12 @@ def test_a_point_from_before_a_retirement_comes_up_whole(lab, folder):
     lab.varve(*standby(lab, folder, "--once"))
     lab.varve("volume", "retire", "db/w", "--yes")
     set_in_db(plan := write_plan(lab, folder), 'point = "b"')
-    assert recover(lab, plan)["passed"]
+    before = (disk := folder / "standby/db/w.img").stat()
+    for byte, code in ((b"\6", 4), (b"\7", 0)):  # No splitter would find rot in this one.
+        with open(disk, "r+b") as file:
+            os.pwrite(file.fileno(), byte, MiB // 2)
+        os.utime(disk, ns=(before.st_atime_ns, before.st_mtime_ns))
+        assert recover(lab, plan, expect=code)["passed"] == (code == 0)
     assert (lab.restore("db@latest") / "w.img").read_bytes() == b"\7" * MiB
 
 

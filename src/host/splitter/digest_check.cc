@@ -22,8 +22,8 @@ uint32_t half_at(const Bytes& halves, size_t index) {
 
 class Check {
  public:
-  Check(Primary& primary, const Digests& reply, std::function<void(Range)> differs, Amend amend)
-      : primary_(primary), reply_(reply), differs_(std::move(differs)), amend_(std::move(amend)) {}
+  Check(Primary& primary, const Digests& reply, std::function<void(Range)> differs)
+      : primary_(primary), reply_(reply), differs_(std::move(differs)) {}
 
   Task<Range> run() {
     const std::vector<std::span<const Digest>> reads = plan_reads();
@@ -76,8 +76,7 @@ class Check {
     range = range.within({0, primary_.size()});
     if (range.empty()) co_return Bytes();
     try {
-      const Bytes content = co_await primary_.scan(range.offset, range.length);
-      co_return amend_ ? amend_(range.offset, content) : content;
+      co_return co_await primary_.scan(range.offset, range.length);
     } catch (const Error&) {
       unread_ = hull_of(unread_, range);
     }
@@ -109,7 +108,6 @@ class Check {
   Primary& primary_;
   const Digests& reply_;
   std::function<void(Range)> differs_;
-  Amend amend_;
   Range unread_;
 };
 
@@ -155,9 +153,8 @@ std::vector<Record> changes_in(const Digests& reply) {
   return changes;
 }
 
-Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs,
-                          Amend amend) {
-  co_return co_await Check(primary, reply, std::move(differs), std::move(amend)).run();
+Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs) {
+  co_return co_await Check(primary, reply, std::move(differs)).run();
 }
 
 }  // namespace varve::splitter

@@ -20,12 +20,8 @@ uint32_t sum_at(const Digests& reply, size_t index);
 // The writes and zeroings of a pass that has a `back_to`. Throws kUnavailable if one fails its checksum.
 std::vector<Record> changes_in(const Digests& reply);
 
-// Gives the bytes to compare in place of those that were read at an offset.
-using Amend = std::function<Bytes(uint64_t offset, Bytes content)>;
-
 // Calls `differs` with each range, or cell, in which the primary's bytes are not those of the digest. It
 // passes damaged ones over. Returns a range that covers all that it could not read from the primary.
-Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs,
-                          Amend amend = {});
+Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs);
 
 }  // namespace varve::splitter

@@ -32,7 +32,6 @@ struct Host {
   uint64_t checked_first = 0;
   std::map<std::string, OlderFill> older_fills;
   bool accepts_unproven = false;
-  std::map<std::string, Position> verified;
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

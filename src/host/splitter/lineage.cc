@@ -28,12 +28,13 @@ bool is_behind(const Note& note, const VolumeView& view) {
 }  // namespace
 
 // Devices change places in a reboot, so a disk without a name is known only while it is found as it was left.
-// The same holds for a half-filled disk, since its map speaks only of the bytes that it had. A disk that has
-// been emptied is another, whatever it is called.
+// The same holds for a disk that is half filled or half checked, since its map speaks only of the bytes that
+// it had. A disk that has been emptied is another, whatever it is called.
 bool Lineage::may_be_a_twin() const {
-  const bool is_half_filled = replica_.origin.is_filling() && !note_.origin.is_new;
-  return !is_vetted_ &&
-         (is_emptied_ || ((is_nameless(note_.primary) || is_half_filled) && replica_.was_changed_while_away));
+  const OriginDisk& disk = replica_.origin;
+  const bool needs_its_map = (disk.is_filling() || disk.is_checking()) && !note_.origin.is_new;
+  return !is_vetted_ && (is_emptied_ || disk.has_lost_check() ||
+                         ((is_nameless(note_.primary) || needs_its_map) && replica_.was_changed_while_away));
 }
 
 // Whoever empties a disk that `--from` has spoken of expects its point back. To empty any other primary is
@@ -47,7 +48,8 @@ Task<> Lineage::see_if_emptied(bool may_be_unseen) {
 
 bool Lineage::is_in_question() const {
   return (replica_.has_another_primary && !is_vetted_) || may_be_a_twin() || note_.origin.is_new ||
-         replica_.origin.is_filling() || has_unused_claim();
+         replica_.origin.is_filling() || (replica_.origin.is_checking() && !note_.stopped) ||
+         has_unused_claim();
 }
 
 Task<bool> Lineage::may_pass_through() {
@@ -121,7 +123,8 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
                          : "leave `--from` out");
   }
   const bool was_left_behind = (note_.lineage != 0 || is_emptied_) && view.id != VolumeId{};
-  const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
+  const bool has_consent = replica_.host.supersedes_until >= std::max({view.state.written_at, Timestamp(1ns),
+                                                                       replica_.origin.earliest_consent()});
   if (!is_claimed && !has_consent && !is_vetted_) refuse_awaited_volume(view, has_claim);
   // It goes on from the present, by the operator's choice or since the point has no such volume.
   if (!is_claimed && (has_consent || has_claim) && !is_served && must_follow_others(view))
@@ -132,7 +135,6 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   if (is_claimed || !is_present) {
     holds_a_point_ = is_claimed || must_hold_latest;
     begin_anew(view);
-    replica_.release_disk();
     note_.origin.is_new = is_claimed;
     if (!is_claimed) replica_.origin.end();
   }

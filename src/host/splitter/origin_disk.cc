@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "clients/s3/object_refused.h"
+#include "host/splitter/fill_edits.h"
 
 namespace varve::splitter {
 namespace {
@@ -12,14 +13,9 @@ constexpr Duration kPatience = 1min;
 constexpr uint64_t kLongestPart = kMiB;
 constexpr size_t kReadsAtOnce = 16;
 constexpr size_t kExtentsAtOnce = 1024;
-constexpr uint64_t kHostsReplacedBytes = 256 * kMiB;
 
 // They take about 100 MB. Past that, writes that would add more wait for the fill or the check.
 constexpr size_t kMostInMap = 2'000'000;
-
-Record record_for(uint64_t offset, const Bytes& content) {
-  return is_all_zero(content) ? make_zero(offset, content.size()) : make_write(offset, content);
-}
 
 bool touches(const std::vector<Range>& ranges, Range place) {
   return std::ranges::any_of(ranges, [&](Range range) { return !range.within(place).empty(); });
@@ -28,31 +24,6 @@ bool touches(const std::vector<Range>& ranges, Range place) {
 Task<> apply_unanswered(Primary& disk, std::vector<Edit> edits) {
   const auto line = std::make_shared<AnswerLine>();
   return disk.apply({std::move(edits), line, line->join({}, nullptr)});
-}
-
-// Outside `begun`, each byte that `edits` replace must be zero, or be there already.
-Task<> require_only_own_bytes(Primary& disk, const std::vector<Edit>& edits, const RangeSet& begun) {
-  std::vector<std::pair<Range, const Record*>> parts;
-  for (const Edit& edit : edits) {
-    for (const Range& range : begun.gaps_in(changed_by(edit.record))) {
-      for (uint64_t at = range.offset; at < range.end(); at += kLongestPart)
-        parts.emplace_back(Range{at, kLongestPart}.within(range), &edit.record);
-    }
-  }
-  co_await parallel_for(parts.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
-    const auto [part, record] = parts[index];
-    const Bytes found = co_await disk.scan(part.offset, part.length);
-    if (is_all_zero(found)) co_return;
-    for (uint64_t at = part.offset; const uint8_t byte : found.view()) {
-      if (byte != 0 &&
-          (record->kind == RecordKind::kZero || byte != record->payload.data()[at - record->offset])) {
-        throw Error(ErrorCode::kDamaged,
-                    "another program has written its disk at offset {}, and the fill does not overwrite that",
-                    at);
-      }
-      ++at;
-    }
-  });
 }
 
 // For an application's request, which an I/O error would stop. What the store refuses may be sound.
@@ -78,6 +49,10 @@ std::vector<Range> OriginDisk::in_parts(const std::vector<Range>& ranges) {
   return parts;
 }
 
+Record record_for(uint64_t offset, const Bytes& content) {
+  return is_all_zero(content) ? make_zero(offset, content.size()) : make_write(offset, content);
+}
+
 Range with_neighbours(Range range) {
   constexpr uint64_t kGrain = 64 * kKiB;
   return Range::between(range.offset / kGrain * kGrain, (range.end() + kGrain - 1) / kGrain * kGrain);
@@ -95,33 +70,32 @@ OriginDisk::OriginDisk(Primary& disk, Host& host, std::string file, Ledger& ledg
       ledger_(ledger),
       note_(ledger.note().origin),
       sentry_(sentry),
-      map_(host.state, std::move(file)),
-      replaced_(kHostsReplacedBytes / host.volumes) {}
+      state_(host.state),
+      kept_files_(file + "-kept"),
+      map_(host.state, std::move(file)) {}
 
 Task<> OriginDisk::open() {
   disk_id_ = checksum(Bytes(disk_.identity())) | 1;
-  if (!is_filling() && !is_checking()) co_return;
+  if (!is_filling() && stage() != OriginStage::kChecking) co_return;
   has_map_ = co_await map_.load(note_.map) && map_->bytes <= note_.most_pending;
-  if (is_filling() && disk_.size() < note_.point.size) has_map_ = false;
+  if (disk_.size() < note_.point.size || (!is_filling() && note_.check_began == Timestamp{}))
+    has_map_ = false;
+  // The tally has a page of the last acknowledged write, so it shows a map that has lost its end.
+  if (has_map_ && !note_.is_new) has_map_ = pending_in(ranges_of(ledger_.note().sighting.written)).empty();
+  if (has_map_) note_.most_pending = map_->bytes;
   if (is_filling()) under_marks_ = BytesUnderMarks(note_.point.size);
-  if (is_checking() && !has_map_) abandon_check();
-  if (checks_reads()) {
-    for (const OverwrittenSum& sum : map_->sums) unsettled_[sum.range.end()] = sum;
-  }
   if (is_filling() && has_map_) has_map_ = co_await is_as_mapped();
   looks_first_ = !disk_.can_shrink();
 }
 
 // A device tells no holes, so only its marks are read now, and the rest just before it is filled.
 Task<bool> OriginDisk::is_as_mapped() {
-  // The tally has a page of the last acknowledged write, so it shows a map that has lost its end.
-  if (!note_.is_new && !pending_in(ranges_of(ledger_.note().sighting.written)).empty()) co_return false;
   std::vector<Range> replaced;
   for (const auto [range, sum] : map_->sums) {
     const Bytes content = co_await disk_.read(range.offset, range.length);
     if (OverwrittenSum::of(range.offset, content).checksum == sum) replaced.push_back(range);
   }
-  co_await note_filled(pending_in(replaced));
+  co_await note_whole(pending_in(replaced));
   std::optional<uint64_t> foreign = co_await find_foreign_data(mark_places(note_.point.size));
   // Otherwise a file's times tell.
   const bool must_search = note_.is_new || (disk_.can_shrink() && !ledger_.note().stopped);
@@ -184,7 +158,7 @@ Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pe
   if (stage != OriginStage::kEnded) co_await map_.create(map, std::move(pending), has_own_writes);
   has_map_ = true;
   looks_first_ = false;
-  unsettled_.clear();
+  differing_ = {};
   under_marks_ = BytesUnderMarks(stage == OriginStage::kFilling ? origin.size : 0);
   note_ = {.stage = stage,
            .point = std::move(origin),
@@ -197,16 +171,7 @@ Task<> OriginDisk::begin(OriginStage stage, Origin origin, std::vector<Range> pe
 
 void OriginDisk::end(OriginStage stage) {
   note_.stage = stage;
-  replaced_.forget({0, kMaxVolumeSize});
-  unsettled_.clear();
   changed_.notify();
-}
-
-void OriginDisk::abandon_check() {
-  const Range whole{0, std::min(note_.point.size, disk_.size())};
-  for (const Range& range : has_map_ ? map_->ranges.parts_in(whole) : std::vector{whole})
-    ledger_.mark_dirty(range);
-  end(OriginStage::kAbandoned);
 }
 
 Task<> OriginDisk::stop() {
@@ -240,11 +205,17 @@ Task<std::vector<uint64_t>> OriginDisk::checksums(std::vector<Range> ranges) {
 }
 
 Task<Bytes> OriginDisk::read(uint64_t offset, size_t length) {
+  if (is_unchecked({offset, length})) return check_and_read({offset, length}, false);
   return is_filling() ? fetch_and_read({offset, length}, false) : disk_.read(offset, length);
 }
 
 Task<Bytes> OriginDisk::scan(uint64_t offset, size_t length) {
+  if (is_unchecked({offset, length})) return check_and_read({offset, length}, true);
   return is_filling() ? fetch_and_read({offset, length}, true) : disk_.scan(offset, length);
+}
+
+Task<Bytes> OriginDisk::read_disk(Range range, bool is_scan) {
+  return is_scan ? disk_.scan(range.offset, range.length) : disk_.read(range.offset, range.length);
 }
 
 Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
@@ -255,9 +226,7 @@ Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
   std::vector<Record> covered;
   for (const Range& part : pending_in({range}))
     covered.push_back(make_write(part.offset, under_marks_.read(part)));
-  Task<Bytes> reading =
-      is_scan ? disk_.scan(range.offset, range.length) : disk_.read(range.offset, range.length);
-  const Bytes found = co_await std::move(reading);
+  const Bytes found = co_await read_disk(range, is_scan);
   if (covered.empty()) co_return found;
   std::vector<uint8_t> content(found.data(), found.data() + found.size());
   for (const Record& part : covered) copy_bytes(part.payload, &content[part.offset - range.offset]);
@@ -265,21 +234,18 @@ Task<Bytes> OriginDisk::fetch_and_read(Range range, bool is_scan) {
 }
 
 Task<std::vector<nbd::Extent>> OriginDisk::extents(Range range, size_t at_most) {
-  return is_filling() ? known_extents(range, at_most) : disk_.extents(range, at_most);
+  return has_pending() ? known_extents(range, at_most) : disk_.extents(range, at_most);
 }
 
 // Only a little of a pending range is given, since it may soon be known as a hole.
 Task<std::vector<nbd::Extent>> OriginDisk::known_extents(Range range, size_t at_most) {
-  if (is_filling() || checks_reads()) {
-    for (uint64_t length = kLongestPart; length / 2 < range.length || length == kLongestPart; length *= 2) {
-      const Range ahead = Range{range.offset, length}.within(range);
-      std::vector<Range> unknown = pending_in({ahead});
-      for (const OverwrittenSum& sum : unsettled_in(ahead)) unknown.push_back(sum.range.within(ahead));
-      if (unknown.empty()) continue;
-      const Range first = std::ranges::min(unknown);
-      if (first.offset == range.offset) co_return std::vector{nbd::Extent{first.length, false}};
-      range = Range::between(range.offset, first.offset);
-    }
+  for (uint64_t length = kLongestPart; has_pending() && (length / 2 < range.length || length == kLongestPart);
+       length *= 2) {
+    const std::vector<Range> unknown = pending_in({Range{range.offset, length}.within(range)});
+    if (unknown.empty()) continue;
+    const Range first = unknown.front();
+    if (first.offset == range.offset) co_return std::vector{nbd::Extent{first.length, false}};
+    range = Range::between(range.offset, first.offset);
   }
   co_return co_await disk_.extents(range, at_most);
 }
@@ -392,16 +358,19 @@ Task<> OriginDisk::fill_now(std::vector<Record> records, bool spares_marks) {
     }
   }
   if (looks_first_ && spares_marks) co_await require_only_own_bytes(disk_, edits, map_->begun);
+  // A disk that came with its own writes never was empty.
+  if (!note_.has_own_writes) co_await keep_unknown_bytes(disk_, edits, map_->begun, state_, kept_files_);
   // A served device is looked at here and not at a start, so its fill's own bytes are known by their content.
   const bool needs_list = disk_.can_shrink() || note_.is_new;
   std::vector<Range> changing;  // Zeros over zeros change nothing, and may be most of the disk.
   for (const Edit& edit : edits) {
     if (needs_list && edit.record.kind != RecordKind::kZero) changing.push_back(changed_by(edit.record));
   }
+  if (spares_marks && disk_.can_shrink()) edits = without_zero_blocks(edits, map_->begun);
   Task<> noting = spares_marks ? note_begun(std::move(changing)) : note_what_replaces_marks(ranges);
   co_await std::move(noting);
   co_await edit_raw(std::move(edits));
-  co_await note_filled(ranges);
+  co_await note_whole(ranges);
 }
 
 // A disk that has no room for one is filled at once.
@@ -430,7 +399,7 @@ Task<> OriginDisk::fill_before_last_mark(std::vector<Range> written) {
 
 Task<> OriginDisk::note_begun(std::vector<Range> ranges) {
   std::erase_if(ranges, [this](Range range) { return map_->begun.contains(range); });
-  if (ranges.empty()) co_return;
+  if (ranges.empty() || !has_pending()) co_return;
   PendingChange change{.begun = std::move(ranges)};
   co_await map_.commit(std::move(change));
 }
@@ -445,41 +414,56 @@ Task<> OriginDisk::note_what_replaces_marks(std::vector<Range> ranges) {
   co_await map_.commit(std::move(change));
 }
 
-Task<> OriginDisk::note_filled(std::vector<Range> ranges) {
-  if (ranges.empty()) co_return;
+Task<> OriginDisk::note_whole(std::vector<Range> ranges) {
+  if (ranges.empty() || !has_pending()) co_return;
   PendingChange change{.removed = std::move(ranges)};
   co_await map_.commit(std::move(change));
   note_.most_pending = map_->bytes;
 }
 
-Task<> OriginDisk::apply(EditBatch batch) {
-  if (!is_filling() && !is_checking()) return disk_.apply(std::move(batch));
-  std::vector<Range> ranges;
-  for (const Edit& edit : batch.edits) ranges.push_back(changed_by(edit.record));
-  ranges = pending_in(ranges);
-  if (ranges.empty()) return disk_.apply(std::move(batch));
-  if (is_filling()) return write_unfilled(std::move(batch), std::move(ranges));
-  return write_unchecked(std::move(batch), std::move(ranges));
+Task<> OriginDisk::save_progress_in(std::vector<Range> ranges) {
+  const auto is_due = [&] {
+    return std::ranges::any_of(ranges, [this](Range range) { return !map_.unsaved.parts_in(range).empty(); });
+  };
+  if (!is_due()) co_return;
+  const auto turn = co_await saving_progress_.acquire();
+  if (!is_due()) co_return;
+  const std::vector<Range> covered = map_.unsaved.parts_in({0, kMaxVolumeSize});
+  note_.most_pending = map_->bytes;
+  co_await ledger_.save();
+  for (const Range& range : covered) map_.unsaved.remove(range);
 }
 
+Task<> OriginDisk::apply(EditBatch batch) {
+  if (!has_pending()) return disk_.apply(std::move(batch));
+  std::vector<Range> ranges;
+  for (const Edit& edit : batch.edits) ranges.push_back(changed_by(edit.record));
+  return write_pending(std::move(batch), std::move(ranges));
+}
+
+// What differs never leaves the map by itself, so then waiting would make no room.
 Task<> OriginDisk::wait_for_room() {
-  while ((is_filling() || is_checking()) && map_->ranges.count() + map_->sums.size() > kMostInMap)
+  while (has_pending() && differing_.count() == 0 && map_->ranges.count() > kMostInMap)
     co_await changed_.wait_for(100ms);
 }
 
-Task<> OriginDisk::write_unfilled(EditBatch batch, std::vector<Range> ranges) {
-  co_await wait_for_room();
-  Semaphore::Permit turn;
-  if (std::ranges::any_of(ranges, std::bind_front(&BytesUnderMarks::has_place_in, &under_marks_))) {
-    turn = co_await overwriting_marks_.acquire();
-    co_await fill_before_last_mark(ranges);
+Task<> OriginDisk::write_pending(EditBatch batch, std::vector<Range> ranges) {
+  if (std::vector<Range> pending = pending_in(ranges); !pending.empty()) {
+    co_await wait_for_room();
+    Semaphore::Permit turn;
+    if (std::ranges::any_of(pending, std::bind_front(&BytesUnderMarks::has_place_in, &under_marks_))) {
+      turn = co_await overwriting_marks_.acquire();
+      co_await fill_before_last_mark(pending);
+    }
+    pending = co_await reserve(pending);
+    const Defer released([&] { release(pending); });
+    co_await note_begun(pending);
+    co_await apply_unanswered(disk_, std::move(batch.edits));
+    co_await note_whole(pending);
+    for (const Range& range : pending) compare_again_around(range);
+    batch.edits.clear();  // Answering may block, so that is left to the disk's thread.
   }
-  ranges = co_await reserve(ranges);
-  const Defer released([&] { release(ranges); });
-  co_await note_begun(ranges);
-  co_await apply_unanswered(disk_, std::move(batch.edits));
-  co_await note_filled(ranges);
-  batch.edits.clear();  // Answering may block, so that is left to the disk's thread.
+  co_await save_progress_in(std::move(ranges));
   co_await disk_.apply(std::move(batch));
 }
 

@@ -1,15 +1,13 @@
 // A primary that is served before all of it is known to hold its origin. The rest of the splitter sees only
-// this, so nothing that reads a primary can take an unfilled range for the volume's bytes.
+// this, and in a pending range it has the origin's bytes, whatever the disk holds there.
 //
-//                    A read of a pending range       A write to one
-//   While filling    First fetches it to the disk    Is noted as begun, made, noted as made, and answered
-//   While checking   Awaits compare_now()            First puts the old bytes' checksum in the map
+// A read of a pending range fetches those bytes. A fill then writes them to the disk, and a check compares
+// them with it. A write to one is noted as begun, made, noted as made, and answered.
 #pragma once
 
 #include "host/splitter/fill_marks.h"
 #include "host/splitter/host.h"
 #include "host/splitter/pending_map.h"
-#include "host/splitter/replaced_bytes.h"
 #include "host/splitter/sentry.h"
 
 namespace varve::splitter {
@@ -20,10 +18,8 @@ bool is_final(const Error& error);
 // So much of the origin is fetched for a client's read of `range`.
 Range with_neighbours(Range range);
 
-// Nothing else fails a check.
-struct Difference : Error {
-  explicit Difference(uint64_t offset) : Error(ErrorCode::kFailed, "it differs at offset {}", offset) {}
-};
+// A write, or a zeroing if that does the same.
+Record record_for(uint64_t offset, const Bytes& content);
 
 class OriginDisk : public Primary {
  public:
@@ -32,6 +28,7 @@ class OriginDisk : public Primary {
 
   // After the note has been loaded. A half-filled disk that has data which its map cannot account for counts
   // as having lost that.
+  // So does a check that an earlier format began.
   Task<> open();
 
   // The caller saves the note. The disk is to hold `origin` in the `pending` ranges.
@@ -43,17 +40,22 @@ class OriginDisk : public Primary {
   // What has not been compared becomes dirty, so that history gets it from the disk.
   void abandon_check();
 
+  // An earlier `--supersede` was not given for this disk. Zero unless it has yet to be checked.
+  Timestamp earliest_consent() const;
+
   // Returns once its own edits have ended, and begins no more.
   Task<> stop();
 
   OriginStage stage() const { return note_.disk == disk_id_ ? note_.stage : OriginStage::kEnded; }
   bool is_filling() const { return stage() == OriginStage::kFilling; }
-  bool is_checking() const { return stage() == OriginStage::kChecking; }
+  bool is_checking() const { return stage() == OriginStage::kChecking && has_map_; }
   bool has_lost_map() const { return is_filling() && !has_map_; }
+  bool has_lost_check() const {
+    return (stage() == OriginStage::kChecking && !has_map_) || stage() == OriginStage::kRefuted;
+  }
   uint64_t disk_id() const { return disk_id_; }
   uint64_t whole_disk() const { return stage() == OriginStage::kEnded ? disk_id_ : 0; }
   PendingMap& map() { return map_; }
-  ReplacedBytes& replaced() { return replaced_; }
   Primary& raw() { return disk_; }
 
   // An edit that is no application's, and that the log does not get.
@@ -73,15 +75,16 @@ class OriginDisk : public Primary {
   // Throws kFailed while history may not be what the disk holds. Nothing may be destroyed on its word then.
   void require_checked() const;
 
-  // Whether a client may read only what has been compared. A failover to a verified disk waits for no store.
-  bool checks_reads() const { return is_checking() && !note_.is_verified; }
-  bool is_unchecked(Range range) const;  // And some of this has not been.
+  // For a check, once ranges of the raw disk have been read. What differs stays pending, and stays as it is,
+  // since the disk may be a lost site's only copy of it.
+  Task<> note_equal(const RangeSet& equal);
+  void note_difference(Range range);
+  std::optional<Range> first_difference() const;
+  std::vector<Range> uncompared_in(const std::vector<Range>& ranges) const;
 
-  // Compares what is unchecked with the origin's bytes. Throws a Difference, or as read_origin().
-  Task<> compare_now(Range range);
-
-  // For a client: a range that has yet to be filled or compared counts as data.
-  Task<std::vector<nbd::Extent>> known_extents(Range range, size_t at_most);
+  // A map that has lost its last entry looks like one that a power cut tore. Only the note tells them apart,
+  // so no write is answered in a range that has left the map until that has been saved.
+  Task<> save_progress_in(std::vector<Range> ranges);
 
   // What is pending, and does not wait in memory either.
   std::vector<Range> missing_in(const std::vector<Range>& ranges) const;
@@ -111,9 +114,11 @@ class OriginDisk : public Primary {
 
   Task<Bytes> read(uint64_t offset, size_t length) override;
   Task<Bytes> scan(uint64_t offset, size_t length) override;
+
+  // A pending range counts as data.
   Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) override;
   std::shared_ptr<const nbd::Source> source() const override {
-    return is_filling() ? nullptr : disk_.source();
+    return has_pending() ? nullptr : disk_.source();
   }
   Task<> apply(EditBatch batch) override;
   Task<Range> prepare_resize(uint64_t size) override;
@@ -121,6 +126,9 @@ class OriginDisk : public Primary {
  private:
   static std::vector<Range> in_parts(const std::vector<Range>& ranges);
   std::vector<Range> pending_in(const std::vector<Range>& ranges) const;
+  bool has_pending() const { return is_filling() || is_checking(); }
+  Task<std::vector<nbd::Extent>> known_extents(Range range, size_t at_most);
+  Task<Bytes> read_disk(Range range, bool is_scan);
   Task<Bytes> fetch_and_read(Range range, bool is_scan);
   Task<> to_the_end(Task<> change);
   Task<std::vector<Range>> reserve(std::vector<Range> ranges);
@@ -132,27 +140,30 @@ class OriginDisk : public Primary {
   Task<bool> is_as_mapped();
   Task<> note_begun(std::vector<Range> ranges);
   Task<> note_what_replaces_marks(std::vector<Range> ranges);
-  Task<> note_filled(std::vector<Range> ranges);
+  Task<> note_whole(std::vector<Range> ranges);
   Task<> wait_for_room();
-  Task<> write_unfilled(EditBatch batch, std::vector<Range> ranges);
-  std::vector<OverwrittenSum> unsettled_in(Range range) const;
-  Task<> compare_pending(Range range);
-  Task<> commit_or_keep(PendingChange change);
-  Task<std::optional<Bytes>> read_before_write(Range range);
-  Task<> write_unchecked(EditBatch batch, std::vector<Range> ranges);
+  Task<> write_pending(EditBatch batch, std::vector<Range> ranges);
+  bool is_unchecked(Range range) const { return is_checking() && !map_->ranges.parts_in(range).empty(); }
+  void compare_again_around(Range written);
+  bool is_untouched(Range range) const;
+  Task<Bytes> check_and_read(Range range, bool is_scan);
+  Task<Bytes> check_and_read_part(Range range, bool is_scan);
+  Task<Bytes> read_beside(Range range, Range span, Bytes right, bool is_scan);
+  Task<> compare(Range span, Bytes right, bool is_scan);
+  void warn_of_waiting_read();
 
   Primary& disk_;
   ClusterClient& cluster_;
   Ledger& ledger_;
   OriginNote& note_;
   Sentry& sentry_;
+  Disk& state_;
+  std::string kept_files_;  // How their names begin.
   PendingMap map_;
-  ReplacedBytes replaced_;
-
-  // By where each ends. Its write is under way, has failed, or was an earlier process's. So the disk may
-  // still have the bytes that it came with.
-  std::map<uint64_t, OverwrittenSum> unsettled_;
-
+  RangeSet differing_;  // It was pending when that was found.
+  uint64_t longest_difference_ = 0;
+  Semaphore saving_progress_{1};
+  Instant next_warning_;
   BytesUnderMarks under_marks_;
   Semaphore overwriting_marks_{1};
   uint64_t disk_id_ = 0;

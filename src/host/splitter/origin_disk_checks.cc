@@ -1,97 +1,153 @@
-// OriginDisk's part for a disk that is being checked: what precedes the first write or read of a range.
+// OriginDisk's part for a disk that is being checked. It only reads that disk.
 #include <spdlog/spdlog.h>
 
+#include "base/util/units.h"
 #include "host/splitter/origin_disk.h"
+#include "protocol/digest_messages.h"
 
 namespace varve::splitter {
 namespace {
 
 constexpr size_t kReadsAtOnce = 16;
-constexpr int kTriesToRead = 3;
+constexpr Duration kWorthAWarning = 5s;
+
+Bytes part_of(const Bytes& content, uint64_t offset, Range part) {
+  return content.slice(part.offset - offset, part.length);
+}
 
 }  // namespace
 
-std::vector<OverwrittenSum> OriginDisk::unsettled_in(Range range) const {
-  std::vector<OverwrittenSum> sums;
-  for (auto entry = unsettled_.upper_bound(range.offset);
-       entry != unsettled_.end() && entry->second.range.offset < range.end(); ++entry)
-    sums.push_back(entry->second);
-  return sums;
+Timestamp OriginDisk::earliest_consent() const {
+  if (!is_checking() && !has_lost_check()) return {};
+  return note_.check_began != Timestamp{} ? note_.check_began
+                                          : std::max(ledger_.note().clean.in_log, Timestamp(1ns));
 }
 
-bool OriginDisk::is_unchecked(Range range) const {
-  return checks_reads() && (!pending_in({range}).empty() || !unsettled_in(range).empty());
+void OriginDisk::abandon_check() {
+  const Range whole{0, disk_.size()};
+  for (const Range& range : is_checking() ? map_->ranges.parts_in(whole) : std::vector{whole})
+    ledger_.mark_dirty(range);
+  end(OriginStage::kAbandoned);
 }
 
-Task<> OriginDisk::compare_now(Range range) {
-  const std::vector<Range> parts = in_parts({range.within({0, note_.point.size})});
-  co_await parallel_for(parts.size(), kReadsAtOnce,
-                        [&](size_t index) { return compare_pending(parts[index]); });
-  for (const OverwrittenSum& sum : unsettled_in(range)) {
-    const Bytes right = co_await read_origin(std::vector(1, sum.range));
-    if (OverwrittenSum::of(sum.range.offset, right).checksum != sum.checksum)
-      throw Difference(sum.range.offset);
-    unsettled_.erase(sum.range.end());
+bool OriginDisk::is_untouched(Range range) const {
+  return map_->ranges.contains(range) && map_->begun.parts_in(range).empty();
+}
+
+std::optional<Range> OriginDisk::first_difference() const {
+  if (!is_checking()) return std::nullopt;
+  for (const Range& range : differing_.parts_in({0, kMaxVolumeSize})) {
+    if (const std::vector<Range> left = map_->ranges.parts_in(range); !left.empty()) return left.front();
   }
+  return std::nullopt;
 }
 
-// A range leaves the map before it is overwritten. So one that is still there after it was read is as it
-// came.
-Task<> OriginDisk::compare_pending(Range range) {
-  const std::vector<Range> pending = pending_in({range});
-  if (pending.empty()) co_return;
-  range = Range::between(pending.front().offset, pending.back().end());
-  const Bytes right = co_await read_origin(std::vector(1, range));
-  const Bytes found = co_await disk_.read(range.offset, range.length);
+// A range is begun before it is written. So one that is untouched after it was read is as the disk came.
+void OriginDisk::note_difference(Range range) {
+  if (!is_checking() || !is_untouched(range)) return;
+  differing_.add(range);
+  longest_difference_ = std::max(longest_difference_, range.length);
+}
+
+// A difference is known only to lie somewhere in a cell or a piece, and the write may have replaced it.
+void OriginDisk::compare_again_around(Range written) {
+  differing_.remove(Range::between(written.offset - std::min(written.offset, longest_difference_),
+                                   written.end() + longest_difference_));
+}
+
+// Bytes that a write has put there may be equal without being durable.
+Task<> OriginDisk::note_equal(const RangeSet& equal) {
   if (!is_checking()) co_return;
-  PendingChange change{.removed = pending_in({range})};
-  for (const auto [offset, length] : change.removed) {
-    if (found.slice(offset - range.offset, length) != right.slice(offset - range.offset, length))
-      throw Difference(offset);
+  std::vector<Range> untouched;
+  for (const Range& range : pending_in(equal.parts_in({0, kMaxVolumeSize})))
+    std::ranges::copy(map_->begun.gaps_in(range), std::back_inserter(untouched));
+  co_await note_whole(std::move(untouched));
+  changed_.notify();
+}
+
+std::vector<Range> OriginDisk::uncompared_in(const std::vector<Range>& ranges) const {
+  std::vector<Range> uncompared;
+  for (const Range& pending : pending_in(ranges)) {
+    for (const Range& range : map_->begun.gaps_in(pending))
+      std::ranges::copy(differing_.gaps_in(range), std::back_inserter(uncompared));
   }
-  co_await to_the_end(commit_or_keep(std::move(change)));
+  return uncompared;
 }
 
-// No request must fail for the check's sake. If the map takes no entry, memory keeps it until the next one,
-// and the note, which needs no new room, tells a later start that the file is behind.
-Task<> OriginDisk::commit_or_keep(PendingChange change) {
-  if (co_await map_.commit_or_keep(std::move(change))) co_return;
-  note_.most_pending = map_->bytes;
-  co_await deliver(ledger_.save(), Promise<>());
+Task<Bytes> OriginDisk::check_and_read(Range range, bool is_scan) {
+  const std::vector<Range> parts = in_parts({range});
+  if (parts.size() == 1) co_return co_await check_and_read_part(range, is_scan);
+  std::vector<uint8_t> content(range.length);
+  co_await parallel_for(parts.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    const Bytes part = co_await check_and_read_part(parts[index], is_scan);
+    copy_bytes(part, &content[parts[index].offset - range.offset]);
+  });
+  co_return Bytes(std::move(content));
 }
 
-Task<std::optional<Bytes>> OriginDisk::read_before_write(Range range) {
-  for (int tries = 0; tries < kTriesToRead; ++tries) {
+// A client is likely to read on beside the range. But damage there must not hold it up, so only its first try
+// takes in more.
+Task<Bytes> OriginDisk::check_and_read_part(Range range, bool is_scan) {
+  const auto until_free = [&]() -> Task<> {
+    while (is_unchecked(range)) co_await changed_.wait();
+  };
+  const auto notice = runtime().at(now() + kWorthAWarning, [this] { warn_of_waiting_read(); });
+  for (Range wanted = is_scan ? range : with_neighbours(range); is_unchecked(range); wanted = range) {
+    const std::vector<Range> pending = pending_in({wanted});
+    const Range span = Range::between(pending.front().offset, pending.back().end());
+    std::optional<Bytes> right;
+    const auto fetch = [&]() -> Task<> { right = co_await read_origin(std::vector(1, span)); };
     try {
-      co_return co_await disk_.read(range.offset, range.length);
+      co_await race(fetch(), until_free());
     } catch (const Error& error) {
-      spdlog::warn("reading what a write replaces: {}", error.what());
+      // The group has been deleted, and its point with it.
+      if (error.code() == ErrorCode::kNotFound && is_checking()) abandon_check();
+      if (error.code() == ErrorCode::kUsage) throw;
+    }
+    if (right && is_checking()) co_return co_await read_beside(range, span, *right, is_scan);
+    if (wanted == range) co_await race(sleep_for(1s), until_free());
+  }
+  co_return co_await read_disk(range, is_scan);
+}
+
+// `right` is the origin's bytes in `span`, which covers all that is pending in `range`.
+Task<Bytes> OriginDisk::read_beside(Range range, Range span, Bytes right, bool is_scan) {
+  const std::vector<Range> pending = pending_in({range});
+  std::vector<uint8_t> content(range.length);
+  for (const Range& part : pending)
+    copy_bytes(part_of(right, span.offset, part), &content[part.offset - range.offset]);
+  const std::vector<Range> rest = gaps_between(pending, range);
+  co_await parallel_for(rest.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
+    const Bytes part = co_await read_disk(rest[index], is_scan);
+    copy_bytes(part, &content[rest[index].offset - range.offset]);
+  });
+  // The answer does not depend on it, and what fails here the background check meets again.
+  co_await deliver(compare(span, right, is_scan), Promise<>());
+  co_return Bytes(std::move(content));
+}
+
+Task<> OriginDisk::compare(Range span, Bytes right, bool is_scan) {
+  const Bytes found = co_await read_disk(span, is_scan);
+  if (!is_checking()) co_return;
+  RangeSet equal;
+  for (Range rest : pending_in({span})) {
+    while (!rest.empty()) {
+      const Range cell = first_cell(rest);
+      const bool is_equal = part_of(found, span.offset, cell) == part_of(right, span.offset, cell);
+      is_equal ? equal.add(cell) : note_difference(cell);
+      rest = Range::between(cell.end(), rest.end());
     }
   }
-  co_return std::nullopt;
+  co_await note_equal(equal);
 }
 
-Task<> OriginDisk::write_unchecked(EditBatch batch, std::vector<Range> ranges) {
-  co_await wait_for_room();
-  PendingChange change{.removed = in_parts(ranges)};
-  co_await parallel_for(change.removed.size(), kReadsAtOnce, [&](size_t index) -> Task<> {
-    const Range part = change.removed[index];
-    const std::optional<Bytes> before = co_await read_before_write(part);
-    if (!before || !is_checking()) co_return;
-    replaced_.keep(part.offset, *before);
-    change.sums.push_back(OverwrittenSum::of(part.offset, *before));
-  });
-  // The check may have covered them meanwhile, and ended.
-  const auto is_needed = [&] { return is_checking() && !pending_in(ranges).empty(); };
-  if (is_needed() && change.sums.size() < change.removed.size()) {
-    note_.has_blind_spot = true;
-    co_await deliver(ledger_.save(), Promise<>());
-  }
-  const std::vector<OverwrittenSum> sums = change.sums;
-  for (const OverwrittenSum& sum : sums) unsettled_[sum.range.end()] = sum;
-  if (is_needed()) co_await commit_or_keep(std::move(change));
-  co_await disk_.apply(std::move(batch));
-  for (const OverwrittenSum& sum : sums) unsettled_.erase(sum.range.end());
+void OriginDisk::warn_of_waiting_read() {
+  if (!is_checking() || now() < next_warning_) return;
+  next_warning_ = now() + 1min;
+  spdlog::warn(
+      "{}: a read waits for the cluster or the store, since its disk has yet to be checked. To read it as it "
+      "is, restart with `--supersede {}` in the place of `--from`",
+      note_.point.user, format_time(earliest_consent()));
 }
 
 }  // namespace varve::splitter

@@ -214,10 +214,23 @@ Task<std::optional<std::string>> check_from(Replica& replica, ContentCheck& cont
                            .may_be_in_gap = true};
   const PinnedOrigin pinned = co_await pin(replica, view, std::move(request), patience);
   co_await disk.begin(OriginStage::kChecking, pinned.origin, std::vector(1, Range{0, point.size}));
-  const auto verified = replica.host.verified.find(replica.name.text());
-  replica.ledger.note().origin.is_verified =
-      verified != replica.host.verified.end() && verified->second == point.position;
+  replica.ledger.note().origin.check_began = view.time;
   co_return std::nullopt;
+}
+
+// Its map is lost, or speaks of bytes that it no longer has. Only all of it could now be compared, with the
+// log's end. That shows nothing of a disk that an earlier format has copied there after it failed its check.
+void refuse_unprovable_disk(Replica& replica, const VolumeView& view) {
+  const OriginDisk& disk = replica.origin;
+  const bool can_compare = view.id != VolumeId{} && view.state.phase != VolumePhase::kFirstCopy &&
+                           disk.stage() != OriginStage::kRefuted;
+  if (can_compare || replica.host.supersedes_until >= disk.earliest_consent()) return;
+  throw Error(
+      ErrorCode::kUsage,
+      "this disk was never shown to hold its `--from`, and that check cannot go on\nNothing was "
+      "changed. Restore a point onto it, and name that with `--from`. To go on from it as it is, give "
+      "`--supersede {}`: earlier points stay",
+      format_time(std::max(view.time, disk.earliest_consent())));
 }
 
 }  // namespace
@@ -318,6 +331,7 @@ Task<bool> can_resume_unserved(Replica& replica, const VolumeView& view) {
 }
 
 Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served) {
+  if (!is_present) refuse_unprovable_disk(replica, view);
   // A disk whose fill has ended can go back to a snapshot from before that.
   const bool may_have_gone_back = !is_served &&
                                   (replica.was_changed_while_away || replica.ledger.note().outside_change) &&

@@ -27,6 +27,7 @@ Task<bool> can_resume_unserved(Replica& replica, const VolumeView& view);
 Task<std::optional<uint64_t>> find_data(Primary& disk, uint64_t most_bytes = UINT64_MAX);
 
 // Throws kUsage for a disk whose fill has not ended, unless it is the volume's present one and has its map.
+// So it does for one whose check cannot go on, if nothing else could prove it.
 Task<> refuse_half_a_fill(Replica& replica, const VolumeView& view, bool is_present, bool is_served);
 
 // After the attachment of a disk that has not been served since its origin was named. Leaves dirty only what

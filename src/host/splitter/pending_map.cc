@@ -31,15 +31,12 @@ std::optional<PendingChange> take_entry(Bytes& rest) {
 
 }  // namespace
 
-uint64_t OverwrittenSum::share_of(Range cell, uint32_t piece_checksum) {
-  return varve::checksum(encode(cell), piece_checksum);
-}
-
 OverwrittenSum OverwrittenSum::of(uint64_t offset, ByteView content) {
   OverwrittenSum sum{{offset, content.size()}};
   for (Range rest = sum.range; !rest.empty();) {
     const Range cell = first_cell(rest);
-    sum.checksum += share_of(cell, piece_checksum(content.subspan(cell.offset - offset, cell.length)));
+    sum.checksum +=
+        varve::checksum(encode(cell), piece_checksum(content.subspan(cell.offset - offset, cell.length)));
     rest = Range::between(cell.end(), rest.end());
   }
   return sum;
@@ -98,6 +95,7 @@ PendingMap::PendingMap(Disk& disk, std::string name) : disk_(disk), name_(std::m
 Task<> PendingMap::create(uint64_t map, std::vector<Range> ranges, bool are_begun) {
   map_ = map;
   pending_ = {};
+  unsaved = {};
   pending_.apply({.added = std::move(ranges)});
   if (are_begun) pending_.begun = pending_.ranges;
   co_await rewrite(0);
@@ -126,20 +124,8 @@ Task<> PendingMap::commit(PendingChange change) {
   std::ranges::copy(change.removed, std::back_inserter(next_.removed));
   std::ranges::copy(change.sums, std::back_inserter(next_.sums));
   std::ranges::copy(change.begun, std::back_inserter(next_.begun));
-  next_.compared_sums += change.compared_sums;
   wanted_.notify();
   return waiting_.emplace_back().get();
-}
-
-Task<bool> PendingMap::commit_or_keep(PendingChange change) {
-  try {
-    co_await commit(change);
-    co_return true;
-  } catch (const Error&) {
-    pending_.apply(change);
-    is_file_behind_ = true;
-  }
-  co_return false;
 }
 
 Task<> PendingMap::keep_writing() {
@@ -152,6 +138,7 @@ Task<> PendingMap::keep_writing() {
     try {
       co_await append(change);
       pending_.apply(change);
+      for (const Range& range : change.removed) unsaved.add(range);
     } catch (const Error&) {
       file_.reset();
       failure = std::current_exception();
@@ -165,8 +152,7 @@ Task<> PendingMap::append(PendingChange& change) {
   change.lists_begun = true;
   change.file_size = UINT64_MAX;
   const size_t longest = make_entry(change).size();
-  if (std::exchange(is_file_behind_, false) || !file_ || end_ + longest > file_->size())
-    co_await rewrite(longest);
+  if (!file_ || end_ + longest > file_->size()) co_await rewrite(longest);
   change.file_size = file_->size();
   Chain entry{Bytes(make_entry(change))};
   const uint64_t offset = std::exchange(end_, end_ + size_of(entry));

@@ -10,13 +10,11 @@
 
 namespace varve::splitter {
 
-// What a range held before its first write. It has yet to be compared with the origin. In a fill's map, it is
-// what is about to replace a mark.
+// What is about to replace a mark. A check of an earlier format kept here what its writes had replaced.
 struct OverwrittenSum {
   Range range;
-  uint64_t checksum = 0;  // The total of its cells' shares, which a pack's block sums give without its data.
+  uint64_t checksum = 0;
 
-  static uint64_t share_of(Range cell, uint32_t piece_checksum);
   static OverwrittenSum of(uint64_t offset, ByteView content);
 };
 
@@ -27,8 +25,8 @@ struct PendingChange {
   std::vector<Range> added;
   std::vector<Range> removed;
   std::vector<OverwrittenSum> sums;
-  uint64_t compared_sums = 0;  // So many of the oldest go.
-  std::vector<Range> begun;    // A fill's disk is about to be written there.
+  uint64_t compared_sums = 0;  // So many of the oldest go. No longer written.
+  std::vector<Range> begun;    // The disk is about to be written there.
   bool lists_begun = false;    // Release 0.4.0 did not.
 };
 
@@ -38,7 +36,7 @@ struct Pending {
   RangeSet ranges;
   uint64_t bytes = 0;
   std::deque<OverwrittenSum> sums;
-  RangeSet begun;  // Part of `ranges`. In the rest, a fill's disk holds only zeros and its marks.
+  RangeSet begun;  // Part of `ranges`. In the rest the disk is as it came, but for a fill's marks.
 
   void apply(const PendingChange& change);
 };
@@ -59,10 +57,10 @@ class PendingMap {
   // Returns once it is durable. If it throws, only a restart may still find it made.
   Task<> commit(PendingChange change);
 
-  // The same, but if it fails, memory has it all the same, and the file does from the next commit on.
-  Task<bool> commit_or_keep(PendingChange change);
-
   const Pending* operator->() const { return &pending_; }
+
+  // Each commit adds what it has removed. See OriginDisk::save_progress_in().
+  RangeSet unsaved;
 
  private:
   Task<> keep_writing();
@@ -75,7 +73,6 @@ class PendingMap {
   Pending pending_;
   std::unique_ptr<File> file_;  // Null unless it ends at `end_` with a whole entry.
   uint64_t end_ = 0;
-  bool is_file_behind_ = false;
   Semaphore appending_{1};
   PendingChange next_;  // Changes that wait together share an entry.
   std::vector<Promise<>> waiting_;

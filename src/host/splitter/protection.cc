@@ -41,8 +41,6 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
-  // The last process may have read unchecked bytes while it was alone.
-  has_used_unchecked_ = note_.ahead && !note_.origin.is_new && replica_.origin.checks_reads();
   note_.may_bypass = false;  // A state directory may have gone back, so no right outlasts its process.
   if (opener_.lineage().is_in_question()) note_.forbid_going_alone();
   begin_looking();
@@ -194,7 +192,6 @@ Task<> Protection::join() {
   opener_.spend();
   replica_.host.establish();
   if (!replica_.is_reconciled()) {
-    co_await check_before_following(in_doubt);
     // Full journals hold the step up as they do any write.
     Task<> following = follow_primary(replica_, *log_, view, in_doubt);
     if (may_start_alone())
@@ -219,8 +216,6 @@ Task<> Protection::join() {
     if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
   }
   if (unreported_bypass()) throw Error(ErrorCode::kUnavailable, "the cluster was bypassed meanwhile");
-  if (path.is_alone() && has_used_unchecked_ && promised_.used_only_checked)
-    throw Error(ErrorCode::kUnavailable, "its disk was read unchecked meanwhile");
   note_.went_alone.reset();
   path.log_to(*log_);
   promise_on_demand();

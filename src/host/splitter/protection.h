@@ -66,9 +66,6 @@ class Protection {
   Task<> until_log_answers();
   void go_alone();
 
-  // Call it before a client or the log is given the primary's bytes.
-  void note_use(Range range);
-
   VolumeId volume() const { return opener_.volume(); }
   Session session() const { return opener_.session(); }
 
@@ -119,8 +116,6 @@ class Protection {
   Task<> name_the_way_back();
   Task<> keep_looking();
   void report_check();
-  void note_copy_of_unchecked();
-  Task<> check_before_following(std::vector<Range> ranges);
   Task<> send_check(Acknowledged acknowledged);
   Task<> save_and_serve();
   void lapse(std::optional<Timestamp> heard_before_bypass = {});
@@ -154,7 +149,6 @@ class Protection {
   Instant withdrawn_at_;  // No vouch that takes going alone back can be saved after this.
   bool is_replaced_ = false;
   bool has_changed_disks_ = false;     // The log last heard of another primary, when this one attached.
-  bool has_used_unchecked_ = false;    // See `used_only_checked` in Vouch.
   bool has_found_difference_ = false;  // As `differs` in Lapse, until the way back has been named.
   bool awaits_word_ = false;           // It passes through, and has not yet heard whether its group is back.
   Signal changed_;

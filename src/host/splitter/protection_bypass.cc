@@ -66,7 +66,7 @@ void Protection::promise_on_demand() {
     const Checked checked{.noted = replica_.ledger.noted(),
                           .acknowledged = Acknowledged{},
                           .no_bypass_until = sent,
-                          .used_only_checked = !has_used_unchecked_};
+                          .used_only_checked = true};
     log_->append(make_record(RecordKind::kChecked, encode(checked)));
   });
 }

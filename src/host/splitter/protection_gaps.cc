@@ -46,7 +46,6 @@ bool Protection::admit_differences(VolumeView& view) {
 void Protection::open_gap() {
   if (!log_) return;
   lapse();
-  note_copy_of_unchecked();  // One that is running takes it up.
   history_ = History::kAwaitsCopy;
 }
 
@@ -58,20 +57,17 @@ void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
   has_found_difference_ = has_found_difference_ || (note_.outside_change && !note_.origin.is_new);
   const OriginDisk& origin = replica_.origin;
   details.is_unchecked = origin.is_checking();
-  details.fails_check = origin.stage() == OriginStage::kRefuted && replica_.ledger.dirty().all();
-  details.checked_each_read = !note_.origin.is_verified;
   details.abandons_check = origin.stage() == OriginStage::kAbandoned;
   details.unfilled_disk = origin.is_filling() ? origin.disk_id() : 0;
   if (const Origin& point = note_.origin.point; note_.origin.is_new && !note_.origin.has_own_writes &&
                                                 point.group == replica_.name.group &&
                                                 point.volume == volume())
     details.origin = point.position;
-  has_found_difference_ = has_found_difference_ || details.fails_check;
   details.differs = has_found_difference_;
   const bool was_compared = !is_serving() && (opener_.lineage().holds_a_point() || note_.origin.is_new) &&
                             !note_.comparison.has_cause;
-  details.forestalls_comparison = (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared &&
-                                  !details.fails_check && !details.abandons_check;
+  details.forestalls_comparison =
+      (replica_.ledger.dirty().all() || note_.origin.is_new) && !was_compared && !details.abandons_check;
   // Another disk erases no evidence on the last one.
   if (has_changed_disks_ && !is_serving()) details.forestalls_comparison = false;
   if (heard_before_bypass)
@@ -144,7 +140,6 @@ Task<> Protection::name_the_way_back() {
 }
 
 Task<> Protection::copy() {
-  note_copy_of_unchecked();
   try {
     co_await Copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle).run();
   } catch (const Error& error) {
@@ -196,7 +191,6 @@ Task<> Protection::grow_over(Range data, uint64_t size) {
 
 Task<> Protection::resend(std::vector<Range> ranges) {
   co_await wait_until_mirrored();
-  for (const Range& range : ranges) note_use(range);
   const Promise<> sent;
   resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
     const Defer cut_short([&] {

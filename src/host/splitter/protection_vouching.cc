@@ -115,7 +115,7 @@ Task<> Protection::vouch() {
                       was_away_,
                       asks_to_bypass ? std::optional(progress.time) : std::nullopt,
                       replica_.has_compared_all,
-                      !has_used_unchecked_};
+                      /*used_only_checked=*/true};
   co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
   was_away_ = !promise.was_away && has_stood_still();
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
@@ -173,32 +173,6 @@ void Protection::report_check() {
   reporting_.spawn(deliver(report(*this, replica_.path.take_report()), Promise<>()));
 }
 
-// The log hears of it before any write that may follow from it: at once, or by the next attachment's vouch.
-void Protection::note_use(Range range) {
-  if (has_used_unchecked_ || !replica_.origin.is_unchecked(range)) return;
-  has_used_unchecked_ = true;
-  if (!log_) return;
-  const Checked checked{
-      .noted = replica_.ledger.noted(), .acknowledged = Acknowledged{}, .no_bypass_until = Timestamp{}};
-  log_->append(make_record(RecordKind::kChecked, encode(checked)));
-}
-
-// What is copied from the disk enters history as it is.
-void Protection::note_copy_of_unchecked() {
-  if (!replica_.origin.checks_reads()) return;
-  const DirtyMap& dirty = replica_.ledger.dirty();
-  for (auto run = dirty.next(0); run && !has_used_unchecked_; run = dirty.next(run->end())) note_use(*run);
-}
-
-// So do the ranges that were being written at a crash. The start waits only a little for their comparison.
-Task<> Protection::check_before_following(std::vector<Range> ranges) {
-  if (!replica_.origin.checks_reads() || replica_.ledger.dirty().any() || note_.ahead) co_return;
-  const auto compare = [&](size_t index) { return replica_.origin.compare_now(ranges[index]); };
-  co_await deliver(with_timeout(patience() / 2, "", parallel_for(ranges.size(), kComparedAtOnce, compare)),
-                   Promise<>());
-  for (const Range& range : ranges) note_use(range);
-}
-
 // The record is appended at once, and the task ends when it is saved.
 Task<> Protection::send_check(Acknowledged acknowledged) {
   reported_ = replica_.ledger.noted();
@@ -208,7 +182,7 @@ Task<> Protection::send_check(Acknowledged acknowledged) {
                         .acknowledged = acknowledged,
                         .whole_disk = replica_.origin.whole_disk(),
                         .no_bypass_until = no_bypass_until(),
-                        .used_only_checked = !has_used_unchecked_};
+                        .used_only_checked = true};
   Record record = make_record(RecordKind::kChecked, encode(checked));
   if (replica_.shared)
     record.offset =

@@ -40,27 +40,6 @@ void Replica::give_up_history() {
   distrust({});
 }
 
-void Replica::withhold_disk() {
-  std::optional<Timestamp>& since = ledger.note().refuted_at;
-  if (!since) since = heard_ ? clean_now().in_log : runtime().wall_time();
-  note_trouble(
-      Trouble::kWrongDisk,
-      fmt::format(
-          "its disk failed the check of its `--from`, or lost its map, and is not served. Roll it back, or "
-          "start with `--supersede {}` to take it as it is",
-          format_time(*since)));
-}
-
-void Replica::release_disk() {
-  ledger.note().refuted_at.reset();
-  note_trouble(Trouble::kWrongDisk, "");
-}
-
-void Replica::require_right_disk() const {
-  if (const auto found = troubles_.find(Trouble::kWrongDisk); found != troubles_.end())
-    throw Error(ErrorCode::kFailed, "{}: {}", name.text(), found->second);
-}
-
 void Replica::ask_for_comparison(std::string_view why) {
   if (ledger.dirty().all()) return;
   Comparison& comparison = ledger.note().comparison;

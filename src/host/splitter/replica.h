@@ -72,11 +72,6 @@ class Replica {
   void note_trouble(Trouble kind, std::string text);
   std::string trouble() const { return troubles_.empty() ? "" : troubles_.begin()->second; }
 
-  // No client gets a disk that has failed its check. Its copy goes on, so that history has all of its writes.
-  void withhold_disk();
-  void release_disk();
-  void require_right_disk() const;
-
   // The primary will be written with no record of where.
   void give_up_history();
 

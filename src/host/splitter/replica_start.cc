@@ -31,12 +31,16 @@ Task<> Replica::open() {
     ledger.resize(primary.size());
   }
   Note& note = ledger.note();
-  const bool checked_reads = note.origin.stage == OriginStage::kChecking && !note.origin.is_verified;
   co_await origin.open();
-  // Without its map, nothing tells the application's bytes from those that the disk came with.
-  if (checked_reads && !note.origin.is_new && origin.stage() == OriginStage::kAbandoned)
-    note.refuted_at = std::max(note.clean.in_log, Timestamp(1ns));
-  if (note.refuted_at) host.supersedes_until >= *note.refuted_at ? release_disk() : withhold_disk();
+  if (std::exchange(note.refuted_at, std::nullopt) && note.primary == primary.identity()) {
+    note.origin.stage = OriginStage::kRefuted;
+    note.origin.disk = origin.disk_id();
+  }
+  // Beside a `--from`, a `--supersede` is meant for another volume.
+  if (const Timestamp earliest = origin.earliest_consent(); earliest != Timestamp{} && !note.origin.is_new &&
+                                                            host.supersedes_until >= earliest &&
+                                                            !claim_for(host.claims, name))
+    origin.abandon_check();
   // Release 0.3.0 stored only the first line of an identity.
   if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();
   if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);

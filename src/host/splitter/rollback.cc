@@ -221,7 +221,6 @@ Task<bool> Rollback::do_part(RollbackPart part) {
     co_await note_beginning(token);
     note_.rolling_back_to.reset();
     note_.rolled_back = {token, part.token};
-    replica_.release_disk();
     co_await replica_.ledger.save();
   }
   // The log has forgotten which other volumes had a part, so nothing would wait for them.

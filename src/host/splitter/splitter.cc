@@ -42,7 +42,6 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
   host_.bypasses.marks = options.boot_marks;
   host_.inherited = options.inherited;
   host_.fills = options.fills;
-  host_.verified = options.verified;
   host_.accepts_unproven = options.accepts_unproven;
   host_.checked_first = options.checked_first;
   host_.older_fills = options.older_fills;

@@ -31,8 +31,7 @@ struct SplitterOptions {
   Claims claims;                  // The points that its disks hold.
   bool fills = false;             // They are to be filled from those instead.
   bool accepts_unproven = false;  // The claims may name doubtful moments: see ReadingOptions.
-  std::map<std::string, Position> verified;  // By GROUP/VOLUME: what a restore or a standby left on its disk.
-  uint64_t checked_first = 64 * kMiB;        // So much of a claim is checked before its disk is served.
+  uint64_t checked_first = 64 * kMiB;            // So much of a claim is checked before its disk is served.
   std::map<std::string, OlderFill> older_fills;  // By GROUP/VOLUME.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};

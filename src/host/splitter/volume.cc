@@ -64,53 +64,38 @@ void Volume::require_service() const {
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
 }
 
-void Volume::require_readable() const {
-  require_service();
-  replica_.require_right_disk();
-}
-
 void Volume::require_no_clients(std::string_view action) const {
   if (clients_ > 0)
     throw Error(ErrorCode::kFailed, "cannot {} it while a client is connected: disconnect it first", action);
 }
 
 void Volume::on_connect() {
-  require_readable();
+  require_service();
   rollback_.require_none();
   if (shrinking_) throw Error(ErrorCode::kDenied, "{} is being resized", name().text());
   ++clients_;
 }
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {
-  require_readable();
-  return replica_.origin.checks_reads() ? check_and_read({offset, length})
-                                        : replica_.primary.read(offset, length);
-}
-
-Task<Bytes> Volume::check_and_read(Range range) {
-  co_await origin_work_.check_before_read(range);
-  require_readable();
-  co_return co_await replica_.primary.read(range.offset, range.length);
+  require_service();
+  return replica_.primary.read(offset, length);
 }
 
 Task<> Volume::write(uint64_t offset, Bytes content) {
-  replica_.require_right_disk();
   return replica_.path.begin_and_wait({make_write(offset, std::move(content))});
 }
 
 bool Volume::begin_write(uint64_t offset, const Bytes& content, const nbd::Ticket& ticket) {
-  replica_.require_right_disk();
   replica_.path.begin({make_write(offset, content)}, ticket);
   return true;
 }
 
 std::shared_ptr<const nbd::Source> Volume::source() {
-  require_readable();
-  return replica_.origin.checks_reads() ? nullptr : replica_.primary.source();
+  require_service();
+  return replica_.primary.source();
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
-  replica_.require_right_disk();
   return replica_.path.submit({make_zero(offset, length), keep_allocated});
 }
 
@@ -122,8 +107,8 @@ Task<> Volume::flush() {
 }
 
 Task<std::vector<nbd::Extent>> Volume::extents(uint64_t offset, uint64_t length) {
-  require_readable();
-  return replica_.origin.known_extents({offset, length}, kMaxExtents);
+  require_service();
+  return replica_.primary.extents({offset, length}, kMaxExtents);
 }
 
 Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
@@ -131,6 +116,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
     case OrderKind::kReport:
       status.clients = clients_;
       status.bytes = replica_.ledger.dirty().dirty_bytes();
+      if (const std::optional<Range> wrong = replica_.origin.first_difference()) status.ranges = {*wrong};
       co_return;
     case OrderKind::kResize:
       co_return co_await resize(order.size);

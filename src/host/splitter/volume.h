@@ -55,8 +55,6 @@ class Volume : public nbd::Export {
   void on_disconnect() override { --clients_; }
 
  private:
-  void require_readable() const;
-  Task<Bytes> check_and_read(Range range);
   void require_no_clients(std::string_view action) const;
   Task<> verify_whole(const Order& order, OrderStatus& status);
   Task<> resize(uint64_t size);

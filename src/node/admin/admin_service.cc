@@ -201,6 +201,8 @@ Task<Done> AdminService::delete_group(DeleteGroupRequest request) {
   KvTransaction removal;
   removal.expect.emplace_back(bookmarks_key(group.id), stored.revision);
   co_await parts_.logs.delete_group(listed.value, request.hosts, std::move(removal));
+  // If this fails, collections drop them once no gap can open over their points.
+  co_await deliver(drop_pins_of_clone(parts_.kv, group.name, request.hosts), Promise<>());
   co_return Done{};
 }
 

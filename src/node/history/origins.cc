@@ -35,6 +35,8 @@ std::string pin_once_filled(const std::string& pin) {
   return std::string(kFilledPinBegins) + pin.substr(pin.find('-') + 1);
 }
 
+uint64_t token_for(const std::string& pin) { return checksum(Bytes(pin)) | 1; }
+
 Bytes grant_for(const Key& key, const std::string& host, const Origin& origin) {
   return Bytes::copy_of(
       derive_key(key, fmt::format("origin {:?} {:?} {} {} {} {:?}", host, origin.group, origin.group_id.value,
@@ -100,16 +102,8 @@ std::string in_pin_name(Timestamp time) {
 // Why an application may have run on wrong bytes, on the disk that `origin` was pinned for. It is
 // short, since `status` cuts a long trouble off.
 std::optional<std::string> find_fault(const Origin& origin, const GroupState& state) {
-  if (is_of_a_fill(origin.bookmark)) {
-    if (find_outage(state.gaps, origin.time) == nullptr) return std::nullopt;
-    return "it may lack writes, as the point that it was filled from was found to be in a gap";
-  }
-  const auto volume = state.volumes.find(origin.volume);
-  if (volume == state.volumes.end() || volume->second.divergences.empty()) return std::nullopt;
-  const Divergence& last = volume->second.divergences.back();
-  const std::string asked = origin.bookmark.substr(origin.bookmark.rfind('-') + 1);
-  if (in_pin_name(last.found) <= asked) return std::nullopt;
-  return "its disk failed the check of its `--from`: `varve group show` names the rollback";
+  if (!is_of_a_fill(origin.bookmark) || find_outage(state.gaps, origin.time) == nullptr) return std::nullopt;
+  return "it may lack writes, as the point that it was filled from was found to be in a gap";
 }
 
 // Work that has ended badly keeps its pin, and this error is reported until an operator unpins it.
@@ -151,7 +145,7 @@ Task<> release(ClusterClient& cluster, Origin origin) {
   if (origin.bookmark == first) {
     const CreateBookmarkRequest creation{.name = second,
                                          .pinned = true,
-                                         .token = checksum(Bytes(second)) | 1,
+                                         .token = token_for(second),
                                          .time = origin.time,
                                          .is_for_origin = true};
     co_await cluster.call_leader(origin.group, creation, kPatience);
@@ -185,7 +179,7 @@ Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOrigin
   const CreateBookmarkRequest creation{
       .name = fmt::format("{}{}", request.is_for_fill ? kFillPinBegins : "check-", ending),
       .pinned = true,
-      .token = checksum(Bytes(ending)) | 1,
+      .token = token_for(ending),
       .time = time,
       .is_for_origin = true};
   try {
@@ -202,6 +196,33 @@ Task<Bookmark> pin(ClusterClient& cluster, const Identity& host, const PinOrigin
 void serve_fill_pins(Kv& kv, RpcServer& server) {
   server.handle<FindFillPinsRequest>(
       kViewersAndUp, [&kv](auto, auto request) { return find_fill_pins(kv, std::move(request)); });
+}
+
+bool is_spent_pin(const Bookmark& bookmark, const GroupState& state) {
+  const Origin origin{.time = bookmark.time, .bookmark = bookmark.name};
+  return bookmark.pinned && bookmark.name.starts_with(kFilledPinBegins) &&
+         bookmark.token == token_for(bookmark.name) && !find_fault(origin, state) &&
+         !may_fall_into_a_gap(origin, state);
+}
+
+Task<> drop_pins_of_clone(Kv& kv, std::string group, std::map<std::string, std::string> hosts_by_volume) {
+  FindFillPinsRequest request;
+  for (const auto& [volume, host] : hosts_by_volume) request.hosts[group + "/" + volume] = host;
+  const std::vector<FillPin> pins = co_await find_fill_pins(kv, std::move(request));
+  for (const auto& [user, origin] : pins) {
+    // The splitter of a deleted group goes on with a fill that has not ended.
+    for (bool is_done = !origin.bookmark.starts_with(kFilledPinBegins); !is_done;) {
+      const GroupInfo source = (co_await load<GroupInfo>(kv, group_key(origin.group))).value;
+      const StoredBookmarks stored = co_await load_bookmarks(kv, source.id);
+      BookmarkList list = stored.value;
+      if (std::erase_if(list.bookmarks, [&](const Bookmark& pin) { return pin.name == origin.bookmark; }) ==
+          0)
+        break;
+      KvTransaction transaction;
+      co_await save_bookmarks(kv, source, stored, std::move(list), transaction);
+      is_done = static_cast<bool>(co_await kv.commit(std::move(transaction)));
+    }
+  }
 }
 
 Task<> require_sound_fills(ClusterClient& cluster, std::string group) {

@@ -9,6 +9,12 @@ namespace varve {
 
 void serve_fill_pins(Kv& kv, RpcServer& server);
 
+// Whether this pins the point of a fill that has ended, and no gap has opened over that point or ever can.
+bool is_spent_pin(const Bookmark& bookmark, const GroupState& state);
+
+// Removes what the ended fills of a deleted group's volumes still pin in other groups.
+Task<> drop_pins_of_clone(Kv& kv, std::string group, std::map<std::string, std::string> hosts_by_volume);
+
 // For a `--from` of `latest`. Throws kUsage if that lacks a write which `log` has of one of those volumes.
 void require_saved_writes(const LogStatus& log, std::span<const std::string> volumes, Mark latest);
 

@@ -4,6 +4,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "node/catalogue/stored_points.h"
+#include "node/history/origins.h"
 #include "node/ship/outage_merge.h"
 #include "protocol/directory.h"
 #include "stored/catalogue/scheduled_bookmarks.h"
@@ -229,6 +230,12 @@ Task<> Bookmarks::drop_expired(GroupInfo group) {
   co_await update(std::move(group), true, [](BookmarkList& list, const Retention& kept) {
     std::erase_if(list.bookmarks,
                   [&](const Bookmark& old) { return old.scheduled && !old.pinned && !kept.keeps(old.time); });
+  });
+}
+
+Task<> Bookmarks::drop_spent_pins(GroupLog& log) {
+  co_await update(log.group(), false, [&](BookmarkList& list, const Retention&) {
+    std::erase_if(list.bookmarks, [&](const Bookmark& pin) { return is_spent_pin(pin, log.committed()); });
   });
 }
 

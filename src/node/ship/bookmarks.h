@@ -32,6 +32,9 @@ class Bookmarks {
   // Drops the scheduled bookmarks whose points have expired.
   Task<> drop_expired(GroupInfo group);
 
+  // A splitter drops the pin of its ended fill too, but it may never run again.
+  Task<> drop_spent_pins(GroupLog& log);
+
   // Ends the alerts of suspected encryption that are too old, and so unpins their last clean moments.
   Task<> expire_alerts(GroupLog& log);
 

@@ -171,6 +171,7 @@ class NodeShipper : public Shipper, Sender {
       const auto group = find(request.group);
       try {
         co_await bookmarks_.drop_dead_holds(group->log().group());
+        if (!request.dry_run) co_await bookmarks_.drop_spent_pins(group->log());
         Thinned thinned = co_await group->thin(request);
         if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
         if (!request.dry_run) co_await bookmarks_.expire_alerts(group->log());

@@ -1,18 +1,16 @@
 """A `gap` group has two splitters, and one goes on from a wrong device with `--from`. The nodes die, and with
 consent a read gets the wrong bytes. That splitter is stopped, the nodes return, and the application writes
-what it read to its other volume. The splitter starts again, and its check fails. The gap begins only at that
-start. So the way back that `wait --checked` names has the wrong bytes, and restores with exit 0.
+what it read to its other volume. The splitter starts again, and the gap begins only at that start. So a
+moment that has the wrong bytes restores with exit 0.
 
 Right: the gap begins before the read.
 """
 
-import contextlib
 import os
-import re
 import subprocess
 import time
+from datetime import UTC, datetime
 
-import nbd
 from case_lab import Lab, MiB, main, overwrite, say
 
 SIZE = 262144 * MiB  # So that only a read brings the check to the flaw. It is sparse.
@@ -50,14 +48,10 @@ def scenario():
         lab.start(*lab.nodes)
         time.sleep(3)
         lab.write("other", "g/w", 0, read)
+        written = datetime.now(UTC).isoformat().replace("+00:00", "Z")
         time.sleep(2)
         lab.protect("new", *command)
-        with contextlib.suppress(nbd.Error):
-            lab.connect("new", "g/v").pread(4096, at + 9000)
-
-        advice = lab.varve("wait", "g", "--checked", "--timeout", "200s", check=False).stderr
-        point = re.search(r"rollback (g@[^`]*)", advice)[1]
-        done = lab.varve("restore", point, "--to", lab.dir / "o", check=False)
-        say(advice, done.stderr)
-        is_wrong = not done.returncode and (lab.dir / "o/w.img").read_bytes().startswith(b"WRONG")
-        return is_wrong, f"the way back exits with {done.returncode}, and has the wrong bytes: {is_wrong}"
+        assert lab.connect("new", "g/v").pread(4096, at + 9000) == read
+        done = lab.varve("restore", f"g@{written}", "--to", lab.dir / "o", check=False)
+        say(done.stderr)
+        return done.returncode != 4, f"the moment that has the wrong bytes exits with {done.returncode}"

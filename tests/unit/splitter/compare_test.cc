@@ -149,7 +149,7 @@ TEST(Comparison, OfAnotherDiskFindsAChanceMatch) {
       next.options = {.claims = {{"g", "latest"}}, .checked_first = checked_first};
       const auto refusal = co_await failure_of(next.start());
       co_await sleep_for(1min);
-      EXPECT_TRUE(refusal == ErrorCode::kUsage || (co_await volume_state(estate)).disk.wrong);
+      EXPECT_TRUE(refusal == ErrorCode::kUsage || !(co_await estate.order({})).ranges.empty());
     });
   }
 }

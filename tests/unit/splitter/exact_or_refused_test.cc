@@ -128,30 +128,27 @@ TEST(ExactOrRefused, APowerCutOfEverythingLeavesEverySavedWriteAnExactPoint) {
 }
 
 TEST(ExactOrRefused, MomentsDuringACheckAreExact) {
-  for (const bool is_verified : {false, true}) {
-    simulate([&](Estate& estate) -> Task<> {
-      TestHost host(estate);
-      host.primary->tamper(make_write(0, estate.noise(kSize)));
-      co_await host.protect();
-      const Given origin = co_await ask_for(estate, Latest{});
-      co_await host.stop();
-      host.primary = std::make_unique<NeverChecked>(estate.world, kSize);
-      host.primary->tamper(make_write(0, origin.content));
-      host.options.claims["g"] = fmt::format("position:{}", origin.position);
-      host.options.checked_first = 4 * kKiB;
-      if (is_verified) host.options.verified["g/v"] = origin.position;
-      co_await host.start();
-      co_await host.volume().write(0, estate.noise(4 * kKiB));
-      co_await host.volume().read(0, 4 * kKiB);
-      co_await host.volume().read(kSize / 2, 4 * kKiB);
-      co_await host.volume().write(0, estate.noise(4 * kKiB));
-      host.kill();
-      EXPECT_TRUE((co_await estate.state()).volumes.begin()->second.unchecked_since);
-      const Given latest = co_await ask_for(estate, Latest{});
-      EXPECT_TRUE(latest.content == host.primary->content());
-      EXPECT_FALSE(latest.caveats.is_held_back);
-    });
-  }
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, estate.noise(kSize)));
+    co_await host.protect();
+    const Given origin = co_await ask_for(estate, Latest{});
+    co_await host.stop();
+    host.primary = std::make_unique<NeverChecked>(estate.world, kSize);
+    host.primary->tamper(make_write(0, origin.content));
+    host.options.claims["g"] = fmt::format("position:{}", origin.position);
+    host.options.checked_first = 4 * kKiB;
+    co_await host.start();
+    co_await host.volume().write(0, estate.noise(4 * kKiB));
+    co_await host.volume().read(0, 4 * kKiB);
+    co_await host.volume().read(kSize / 2, 4 * kKiB);
+    co_await host.volume().write(0, estate.noise(4 * kKiB));
+    host.kill();
+    EXPECT_TRUE((co_await estate.state()).volumes.begin()->second.unchecked_since);
+    const Given latest = co_await ask_for(estate, Latest{});
+    EXPECT_TRUE(latest.content == host.primary->content());
+    EXPECT_FALSE(latest.caveats.is_held_back);
+  });
 }
 
 TEST(ExactOrRefused, AGroupThatIsMadeAgainUsesNoPositionOfTheLast) {

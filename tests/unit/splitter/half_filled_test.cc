@@ -1,5 +1,6 @@
 // A disk is written only if it is as a fill left it, and is served only once it has been judged.
 #include "node/admin/messages.h"
+#include "node/collect/jobs.h"
 #include "node/history/origins.h"
 #include "origin_rig.h"
 #include "rollback_rig.h"
@@ -100,21 +101,54 @@ TEST(HalfFilled, AFileThatWasWrittenJustAfterAKillIsRefused) {
   simulate(body, {}, 1);
 }
 
+// The entry is of that write, or of the read before it.
 TEST(HalfFilled, AMapWhoseLastEntryHasRottedUndoesNoAcknowledgedWrite) {
-  const auto body = [](Estate& estate) -> Task<> {
-    co_await make_history(estate);
-    NewHost host(estate);
-    co_await host.start();
-    co_await sleep_for(1s);
-    co_await host.volume().write(kUnfilled, estate.noise(9));
-    host.kill();
-    std::string map((co_await host.state.load("g@v.pending")).value().text());
-    map[map.rfind("varve")] = '?';
-    co_await host.state.save("g@v.pending", Bytes(std::move(map)));
-    host.is_held = false;
-    co_await expect_refused(host);
-  };
-  simulate(body, {}, 1);
+  for (const int way : {0, 1, 2, 3}) {
+    const bool loses_power = way % 2 == 0;
+    const auto body = [&](Estate& estate) -> Task<> {
+      co_await make_history(estate);
+      NewHost host(estate);
+      co_await host.start();
+      co_await sleep_for(1s);
+      if (way >= 2) co_await host.volume().read(kUnfilled, 9);
+      co_await host.volume().write(kUnfilled, estate.noise(9));
+      loses_power ? host.power_cut() : host.kill();
+      std::string map((co_await host.state.load("g@v.pending")).value().text());
+      map[map.rfind("varve")] = '?';
+      co_await host.state.save("g@v.pending", Bytes(std::move(map)));
+      host.is_held = false;
+      co_await expect_refused(host);
+    };
+    simulate(body);
+  }
+}
+
+TEST(HalfFilled, WhatLiesWhereAWriteWasCutShortIsKeptInTheStateDirectory) {
+  for (const int way : {0, 1, 2}) {
+    const bool is_device = way == 0;
+    const bool is_a_clients = way < 2;
+    const auto body = [&](Estate& estate) -> Task<> {
+      const Bytes then = co_await make_history(estate);
+      NewHost host(estate);
+      if (is_device) host.primary = std::make_unique<HeldDevice>(estate.world, kSize, host.is_held);
+      co_await host.start();
+      co_await sleep_for(5s);
+      // A held disk fails so long a write, as it does the fill's.
+      if (is_a_clients) co_await failure_of(host.volume().write(kFar, estate.noise(400 * kKiB)));
+      host.kill();
+      const uint64_t offset = kFar + (70 * kKiB);
+      std::string foreign(then.slice(offset, 9).text());
+      for (char& byte : foreign) byte = byte == 'x' ? 'y' : 'x';
+      host.primary->tamper(make_write(offset, Bytes(foreign)), sim::SimPrimary::Trace::kNone);
+      host.is_held = false;
+      co_await host.start();
+      co_await wait_until_whole(estate);
+      EXPECT_TRUE(host.primary->content() == then);
+      const auto name = fmt::format("g@v.pending-kept-{}-{:016x}", offset, checksum(Bytes(foreign)));
+      EXPECT_EQ(co_await host.state.load(name), Bytes(foreign));
+    };
+    simulate(body, {}, 1);
+  }
 }
 
 TEST(HalfFilled, ADeviceIsFilledAroundWhatAnotherProgramWrote) {
@@ -278,6 +312,35 @@ TEST(HalfFilled, AGapOverItsPointIsReportedAfterAMove) {
     EXPECT_EQ(co_await failure_of(estate.admin.call_any(judge, 30s)), ErrorCode::kInGap);
   };
   simulate(body, {}, 1);
+}
+
+TEST(HalfFilled, AnEndedFillsPinGoesThoughItsSplitterNeverRunsAgain) {
+  for (const bool is_deleted : {false, true}) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost source(estate);
+      co_await source.protect();
+      co_await source.stop();
+      co_await sleep_for(1s);
+      co_await bookmark(estate, "then");
+      CloneHost clone(estate);
+      clone.is_held = false;
+      co_await clone.create_group();
+      co_await clone.start();
+      co_await sleep_for(1min);
+      co_await clone.stop();
+      co_await await_job(estate.admin, CollectRequest{}, 30s);
+      EXPECT_EQ(co_await count_pins(estate), 1) << "the source may yet report a gap";
+      if (is_deleted) {
+        co_await clone.delete_group();
+      } else {
+        co_await source.protect();
+        co_await sleep_for(2min);
+        co_await await_job(estate.admin, CollectRequest{}, 30s);
+      }
+      EXPECT_EQ(co_await count_pins(estate), 0);
+    };
+    simulate(body, {}, 1);
+  }
 }
 
 TEST(HalfFilled, ARefusedFillLeavesThePinOfTheOneThatIsUnderWay) {

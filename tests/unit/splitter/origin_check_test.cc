@@ -1,7 +1,6 @@
-// Only a byte that differs fails the check of a `--from`.
+// The check of a `--from` outlasts any fault, and no fault costs it a moment.
 #include "origin_rig.h"
 #include "rollback_rig.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -27,77 +26,59 @@ Task<> expect_passed(Estate& estate, TestHost& host, Timestamp first) {
   co_await host.expect_mirrored();
 }
 
-Task<> expect_abandoned(Estate& estate, Timestamp first) {
-  co_await wait_until_whole(estate);
-  EXPECT_TRUE(co_await is_unproven(estate, first));
-  EXPECT_EQ(find_outage((co_await estate.state()).gaps, first), nullptr);
-  EXPECT_FALSE((co_await volume_of(estate)).disk.wrong);
-  EXPECT_FALSE(co_await is_unproven(estate, co_await Estate::moment()));
-  co_await sleep_for(1min);
-  EXPECT_EQ(co_await count_pins(estate), 0);
-}
-
 TEST(Check, ItWaitsForObjectsThatAreAway) {
-  during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
+  const auto fault = [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
     co_await host.stop();
     const auto packs = co_await take_packs_away(estate);
     host.is_held = false;
     co_await host.start();
-    co_await sleep_for(1min);
+    co_await sleep_for(10min);
     EXPECT_TRUE((co_await volume_of(estate)).unchecked_since);
     estate.store.objects().insert(packs.begin(), packs.end());
     co_await expect_passed(estate, host, first);
-  });
+  };
+  for (const size_t copied_writes : {0, 1}) during_a_check(fault, copied_writes);
 }
 
-TEST(Check, WhatHistoryHasLostForGoodIsCopiedFromTheDisk) {
-  during_a_check(
-      [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
-        co_await host.stop();
-        co_await take_packs_away(estate);
-        host.is_held = false;
-        const uint64_t logged = (co_await estate.state()).bytes;
-        co_await host.start();
-        co_await expect_abandoned(estate, first);
-        EXPECT_GT((co_await estate.state()).bytes, logged);
-      },
-      1);
-}
-
-TEST(KnownIssue, AnInterruptedCheckLeavesMomentsUnproven) {
-  expect_known_issue("a sound moment is unproven", [](bool has_copied) {
-    const auto fault = [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
-      co_await host.stop();
-      const auto packs = co_await take_packs_away(estate);
-      host.is_held = false;
-      co_await host.start();
-      co_await wait_until_whole(estate);
-      estate.store.objects().insert(packs.begin(), packs.end());
-      co_await sleep_for(1min);
-      EXPECT_FALSE(co_await is_unproven(estate, first)) << "a sound moment is unproven";
-    };
-    during_a_check(fault, has_copied ? 1 : 0);
-  });
+TEST(Check, WithConsentWhatHistoryHasLostIsCopiedFromTheDisk) {
+  const auto fault = [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
+    co_await host.stop();
+    co_await take_packs_away(estate);
+    host.is_held = false;
+    host.options.claims.clear();
+    host.options.supersedes_until = first;
+    const uint64_t logged = (co_await estate.state()).bytes;
+    co_await host.start();
+    co_await wait_until_whole(estate);
+    EXPECT_GT((co_await estate.state()).bytes, logged);
+    EXPECT_FALSE(co_await is_unproven(estate, first));
+    EXPECT_EQ(find_outage((co_await estate.state()).gaps, first), nullptr);
+    EXPECT_FALSE((co_await volume_of(estate)).disk.wrong);
+    co_await sleep_for(1min);
+    EXPECT_EQ(co_await count_pins(estate), 0);
+  };
+  during_a_check(fault, 1);
 }
 
 TEST(Check, ItWaitsForASectorThatCannotBeRead) {
   during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
     host.primary->bad_sector = {kFar + (100 * kKiB), 512};
     host.is_held = false;
+    const Range around{host.primary->bad_sector.offset - 9, kKiB};
+    EXPECT_TRUE(co_await host.volume().read(around.offset, around.length) == host.primary->peek(around));
     co_await sleep_for(5min);
     host.primary->bad_sector = {};
     co_await expect_passed(estate, host, first);
   });
 }
 
-TEST(Check, AWriteOverSuchASectorLeavesTheEarlierMomentsUnproven) {
+TEST(Check, AWriteOverSuchASectorCostsNoMoment) {
   during_a_check(
       [](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
         host.primary->bad_sector = {kFar + (100 * kKiB), 512};
         co_await host.volume().write(host.primary->bad_sector.offset, estate.noise(512));
         host.is_held = false;
-        co_await expect_abandoned(estate, first);
-        co_await host.expect_mirrored();
+        co_await expect_passed(estate, host, first);
       },
       1);
 }
@@ -105,7 +86,9 @@ TEST(Check, AWriteOverSuchASectorLeavesTheEarlierMomentsUnproven) {
 TEST(Check, ItOutlastsAStateDirectoryThatTakesNoWrites) {
   during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
     host.state.fail_syncs(true);
-    co_await host.volume().write(kFar + (100 * kKiB), estate.noise(100));
+    const Bytes before = host.primary->content();
+    EXPECT_TRUE(co_await failure_of(host.volume().write(kFar + (100 * kKiB), estate.noise(100))));
+    EXPECT_TRUE(co_await host.volume().read(0, before.size()) == before);
     host.state.fail_syncs(host.is_held = false);
     co_await expect_passed(estate, host, first);
   });

@@ -81,6 +81,11 @@ inline Task<> wait_until_whole(Estate& estate) {
   }
 }
 
+// What `varve wait --checked` asks.
+inline Task<bool> reports_difference(Estate& estate) {
+  co_return !(co_await estate.order({})).ranges.empty();
+}
+
 inline Task<size_t> count_pins(Estate& estate) {
   co_return std::ranges::count_if(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 30s),
                                   &Bookmark::pinned);

@@ -23,7 +23,7 @@ TEST(Origin, OnlyWhatHasChangedSinceIsCopiedAndTheFirstWriteIsInAPoint) {
             const Timestamp first = co_await Estate::moment();
             EXPECT_TRUE((co_await estate.restore(first)).text() ==
                         std::string(then.text()).replace(kFar - 9, 5, "first"));
-            EXPECT_EQ(co_await is_unproven(estate, first), !fills && later > 0);
+            EXPECT_FALSE(co_await is_unproven(estate, first));
             EXPECT_EQ(co_await count_pins(estate), 1);
             host.is_held = false;
             co_await wait_until_whole(estate);
@@ -39,7 +39,7 @@ TEST(Origin, OnlyWhatHasChangedSinceIsCopiedAndTheFirstWriteIsInAPoint) {
   }
 }
 
-TEST(Origin, AWrongByteMakesAllSinceAGapOnAVerifiedDiskThoughItIsOverwrittenFirst) {
+TEST(Origin, AWrongByteCostsNoMomentWhetherOrNotItIsOverwritten) {
   for (const int way : {0, 1, 2, 3}) {
     const bool overwrites = way % 2 == 0;
     const bool loses_power = way < 2;
@@ -48,21 +48,23 @@ TEST(Origin, AWrongByteMakesAllSinceAGapOnAVerifiedDiskThoughItIsOverwrittenFirs
       const Timestamp before = co_await Estate::moment();
       NewHost host(estate, then);
       host.flip(kFar + 1);
-      host.options.verified["g/v"] = (co_await estate.state()).position;
-      host.options.claims["g"] = fmt::format("position:{}", host.options.verified["g/v"]);
       co_await host.start();
-      co_await host.volume().read(kFar, 2);
       const Timestamp first = co_await Estate::moment();
-      co_await host.volume().write(kFar - 100, estate.noise(overwrites ? 200 : 101));
+      const Bytes written = estate.noise(overwrites ? 200 : 101);
+      co_await host.volume().write(kFar - 100, written);
       if (loses_power) host.power_cut();
       host.is_held = false;
       if (loses_power) co_await host.start();
-      co_await wait_until_whole(estate);
-      EXPECT_EQ(co_await failure_of(estate.restore(first)), ErrorCode::kInGap);
+      co_await sleep_for(1min);
+      EXPECT_EQ(co_await reports_difference(estate), !overwrites);
+      EXPECT_EQ((co_await volume_of(estate)).unchecked_since.has_value(), !overwrites);
+      const Bytes right(std::string(then.text()).replace(kFar - 100, written.size(), written.text()));
+      EXPECT_TRUE(co_await host.volume().read(0, right.size()) == right);
+      EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == right);
+      EXPECT_TRUE(co_await estate.restore(first) == then);
       EXPECT_TRUE(co_await estate.restore(before) == then);
+      EXPECT_FALSE(co_await is_unproven(estate, first));
       EXPECT_TRUE((co_await estate.state()).suspect.empty());
-      EXPECT_GE((co_await volume_of(estate)).divergences.at(0).moment_before, before);
-      co_await host.expect_mirrored();
     });
   }
 }
@@ -88,12 +90,15 @@ TEST(Origin, WritesWaitForNoStoreAndACheckOutlastsCrashes) {
   });
 }
 
-TEST(Origin, ACheckThatNeverEndedProvesNothing) {
-  for (const bool loses_all : {false, true}) {
+TEST(Origin, ACheckThatHasLostItsMapGoesByAllOfTheDisk) {
+  for (const int way : {0, 1, 2, 3}) {
+    const bool loses_all = way % 2 == 0;
+    const bool is_wrong = way < 2;
     simulate(
         [&](Estate& estate) -> Task<> {
-          NewHost host(estate, co_await make_history(estate, 1));  // So that something unchecked is copied.
-          host.flip(kFar);
+          const Bytes then = co_await make_history(estate, 1);  // So that something is copied.
+          NewHost host(estate, then);
+          if (is_wrong) host.flip(kFar + 9);
           co_await host.start();
           const Timestamp first = co_await Estate::moment();
           co_await host.volume().write(kFar, estate.noise(1));
@@ -102,10 +107,14 @@ TEST(Origin, ACheckThatNeverEndedProvesNothing) {
           if (loses_all) host.state.wipe();
           host.options.claims.clear();
           host.is_held = false;
+          if (is_wrong) {
+            co_await expect_refused(host);
+            host.options.supersedes_until = co_await Estate::moment();
+          }
           co_await host.start();
           co_await wait_until_whole(estate);
-          EXPECT_TRUE(co_await is_unproven(estate, first));
-          EXPECT_EQ(find_outage((co_await estate.state()).gaps, first), nullptr);
+          EXPECT_FALSE(co_await is_unproven(estate, first));
+          EXPECT_TRUE(co_await estate.restore(first) == then);
           co_await host.expect_mirrored();
         },
         {}, 1);

@@ -1,8 +1,6 @@
-// A client of a disk that `--from` names gets that point's bytes, or nothing.
+// A disk that `--from` names gives clients and history that point's bytes, whatever it holds.
 #include "node/admin/messages.h"
 #include "origin_rig.h"
-#include "rollback_rig.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -12,99 +10,164 @@ constexpr uint64_t kFlaw = kFar + (300 * kKiB);
 using Story = std::function<Task<>(Estate&, NewHost&, Bytes then)>;
 
 // The check behind the application is held.
-void on_a_wrong_disk(const Story& story, size_t copied_writes = 0) {
-  simulate([&](Estate& estate) -> Task<> {
+void on_a_wrong_disk(const Story& story, size_t copied_writes = 0, const GroupPolicy& policy = {}) {
+  const auto body = [&](Estate& estate) -> Task<> {
     const Bytes then = co_await make_history(estate, copied_writes);
     NewHost host(estate, then);
     host.flip(kFlaw);
     co_await host.start();
     co_await story(estate, host, then);
-  });
+  };
+  simulate(body, policy);
 }
 
-Task<> expect_withheld(Estate& estate, NewHost& host) {
-  const auto write = [&]() -> Task<> { co_await host.volume().write(0, estate.noise(1)); };
-  const auto read = [&]() -> Task<> { co_await host.volume().read(kFlaw, 1); };
-  EXPECT_EQ(co_await failure_of(read()), ErrorCode::kFailed);
-  EXPECT_EQ(co_await failure_of(write()), ErrorCode::kFailed);
-  EXPECT_THROW(host.volume().on_connect(), Error);
+Bytes with(const Bytes& content, uint64_t offset, const Bytes& part) {
+  return Bytes(std::string(content.text()).replace(offset, part.size(), part.text()));
 }
 
-TEST(WrongDisk, ItsMomentsStayExactAndARollbackMendsItWithEveryWrite) {
+Task<> expect_points_byte(NewHost& host, Bytes then) {
+  EXPECT_TRUE(co_await host.volume().read(kFlaw - 5, 9) == then.slice(kFlaw - 5, 9));
+  EXPECT_FALSE(host.primary->peek({kFlaw, 1}) == then.slice(kFlaw, 1)) << "the disk's own byte is gone";
+}
+
+// Once the check has been through all of the disk.
+Task<> expect_volume(Estate& estate, NewHost& host, Bytes right) {
+  host.is_held = false;
+  co_await estate.wait_until_protected();
+  co_await sleep_for(30s);
+  EXPECT_TRUE(co_await host.volume().read(0, right.size()) == right);
+  const Timestamp present = co_await Estate::moment();
+  EXPECT_FALSE(co_await is_unproven(estate, present));
+  EXPECT_TRUE(co_await estate.restore(present) == right);
+}
+
+Task<> expect_read_waits(NewHost& host) {
+  EXPECT_EQ(co_await failure_of(with_timeout(5min, "the read", host.volume().read(kFlaw, 1))),
+            ErrorCode::kUnavailable);
+}
+
+Task<> expect_disks_byte(NewHost& host) {
+  EXPECT_TRUE(co_await with_timeout(5s, "the read", host.volume().read(kFlaw, 1)) ==
+              host.primary->peek({kFlaw, 1}));
+}
+
+Task<> restart_with_consent(NewHost& host, Timestamp consent) {
+  co_await host.stop();
+  host.options.claims.clear();
+  host.options.supersedes_until = consent;
+  co_await host.start();
+}
+
+Task<> retire(Estate& estate) {
+  const ReassignVolumeRequest request{.volume = "v", .keeps_serving = (co_await volume_of(estate)).session};
+  co_await estate.admin.call_leader("g", request, 30s);
+  co_await sleep_for(30s);
+}
+
+Task<> edit_note(NewHost& host, std::function<void(Note&)> edit) {
+  Ledger ledger(host.state, note_name({"g", "v"}), 1);
+  co_await ledger.load(host.primary->size());
+  edit(ledger.note());
+  co_await ledger.save();
+}
+
+TEST(WrongDisk, ItsMomentsStayExactAndARestoreMendsItWithEveryWrite) {
   on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes then) -> Task<> {
-    EXPECT_TRUE(co_await host.volume().read(kFar, 100) == then.slice(kFar, 100));
     co_await host.volume().write(kFar, Bytes(std::string("first")));
-    const Bytes seen(std::string(then.text()).replace(kFar, 5, "first"));
+    const Bytes seen = with(then, kFar, Bytes(std::string("first")));
     const Timestamp first = co_await Estate::moment();
-    co_await expect_withheld(estate, host);
-    host.is_held = false;
+    const std::vector<Outage> gaps = (co_await estate.state()).gaps;
+    co_await expect_points_byte(host, then);
+    EXPECT_TRUE(co_await reports_difference(estate));
+    host.power_cut();
+    co_await host.start();
+    co_await expect_volume(estate, host, seen);
+    co_await expect_points_byte(host, then);
+    EXPECT_TRUE(co_await reports_difference(estate));
+    EXPECT_EQ((co_await estate.state()).gaps, gaps);
+
+    co_await host.stop();
+    host.primary->tamper(make_write(0, seen));
+    host.options.claims["g"] = "latest";
+    co_await host.start();
     co_await wait_until_whole(estate);
     EXPECT_FALSE(co_await is_unproven(estate, first));
     EXPECT_TRUE(co_await estate.restore(first) == seen);
     co_await host.expect_mirrored();
-
-    host.power_cut();
-    co_await host.start();
-    co_await expect_withheld(estate, host);
-    co_await sleep_for(10s);
-    co_await roll_back_to(estate, (co_await volume_of(estate)).disk.wrong.value().moment_before);
-    EXPECT_TRUE(co_await host.volume().read(0, seen.size()) == seen);
+    co_await sleep_for(1min);
+    EXPECT_EQ(co_await count_pins(estate), 0);
   });
 }
 
-TEST(WrongDisk, ItIsServedWithAConsentThatFollowsTheFailure) {
-  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes) -> Task<> {
-    host.options.supersedes_until = co_await Estate::moment() - 1s;
-    co_await expect_withheld(estate, host);
-    co_await host.stop();
-    host.is_held = false;
-    co_await host.start();
-    co_await expect_withheld(estate, host);
-    co_await host.stop();
-    host.options.supersedes_until = co_await Estate::moment();
-    co_await host.start();
-    EXPECT_TRUE(co_await host.volume().read(kFlaw, 1) == host.primary->peek({kFlaw, 1}));
+TEST(WrongDisk, ItsCheckEndsOnceTheDifferenceIsOverwritten) {
+  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes then) -> Task<> {
+    co_await expect_volume(estate, host, then);
+    EXPECT_TRUE(co_await reports_difference(estate));
+    co_await host.volume().write(kFlaw, estate.noise(1));
+    co_await with_timeout(1min, "the check", wait_until_whole(estate));
     co_await host.expect_mirrored();
   });
+}
+
+TEST(WrongDisk, OnlyAConsentThatIsLaterThanItsCheckServesIt) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        const Bytes then = co_await make_history(estate);
+        const Timestamp after_the_point = co_await Estate::moment();
+        NewHost host(estate, then);
+        host.flip(kFlaw);
+        co_await host.start();
+        co_await sleep_for(5s);
+        const Timestamp during_the_check = co_await Estate::moment();
+        co_await sleep_for(5s);
+        host.cut_off();
+        co_await restart_with_consent(host, after_the_point);
+        co_await expect_read_waits(host);
+        estate.network.heal();
+        co_await expect_volume(estate, host, then);
+        co_await restart_with_consent(host, during_the_check);
+        co_await expect_disks_byte(host);
+        co_await wait_until_whole(estate);
+        co_await host.expect_mirrored();
+        EXPECT_TRUE(co_await estate.restore(during_the_check) == then);
+      },
+      kGapPolicy);
 }
 
 TEST(WrongDisk, WritesThatItTookInAGapStillReachHistory) {
-  const auto body = [](Estate& estate) -> Task<> {
-    NewHost host(estate, co_await make_history(estate));
-    host.flip(kFlaw);
-    co_await host.start();
+  const auto story = [](Estate& estate, NewHost& host, Bytes then) -> Task<> {
     co_await sleep_for(5s);
     host.cut_off();
-    co_await host.volume().write(kFar, estate.noise(100 * kKiB));
+    const Bytes written = estate.noise(100 * kKiB);
+    co_await host.volume().write(kFar, written);
     estate.network.heal();
-    co_await expect_withheld(estate, host);
-    host.is_held = false;
-    co_await wait_until_whole(estate);
-    co_await host.expect_mirrored();
+    co_await expect_points_byte(host, then);
+    co_await expect_volume(estate, host, with(then, kFar, written));
   };
-  simulate(body, kGapPolicy);
+  on_a_wrong_disk(story, 0, kGapPolicy);
 }
 
-TEST(WrongDisk, WhatWasCopiedFromItUncheckedFallsIntoTheGap) {
-  const auto story = [](Estate& estate, NewHost& host, Bytes) -> Task<> {
+TEST(WrongDisk, ACopyTakesThePointsBytes) {
+  const auto story = [](Estate& estate, NewHost& host, Bytes then) -> Task<> {
     const Timestamp first = co_await Estate::moment();
-    EXPECT_TRUE(co_await is_unproven(estate, first));
-    host.is_held = false;
-    co_await wait_until_whole(estate);
-    EXPECT_EQ(co_await failure_of(estate.restore(first)), ErrorCode::kInGap);
-    co_await expect_withheld(estate, host);
+    EXPECT_FALSE(co_await is_unproven(estate, first));
+    co_await expect_volume(estate, host, then);
+    EXPECT_TRUE(co_await estate.restore(first) == then);
   };
   on_a_wrong_disk(story, 4);
 }
 
 TEST(WrongDisk, AWriteThatNeverLandedDoesNotLetItsRangeThrough) {
   for (const bool restarts : {false, true}) {
-    on_a_wrong_disk([&](Estate& estate, NewHost& host, Bytes) -> Task<> {
+    on_a_wrong_disk([&](Estate& estate, NewHost& host, Bytes then) -> Task<> {
       // It is long enough for a held disk to fail it.
       EXPECT_TRUE(co_await failure_of(host.volume().write(kFar, estate.noise(400 * kKiB))));
       if (restarts) host.kill();
       if (restarts) co_await host.start();
-      co_await expect_withheld(estate, host);
+      EXPECT_TRUE(co_await host.volume().read(kFlaw, 1) == then.slice(kFlaw, 1));
+      co_await expect_volume(estate, host, then);
+      co_await wait_until_whole(estate);
+      co_await host.expect_mirrored();
     });
   }
 }
@@ -118,34 +181,25 @@ TEST(WrongDisk, AHoleIsNotReportedUnchecked) {
   });
 }
 
-TEST(WrongDisk, AReadWaitsForObjectsThatAreAway) {
-  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes) -> Task<> {
-    const auto packs = co_await take_packs_away(estate);
-    Scope mending;
-    mending.spawn([&]() -> Task<> {
-      co_await sleep_for(1min);
+TEST(WrongDisk, AReadWaitsForObjectsThatAreAwayOrAConsent) {
+  for (const bool consents : {false, true}) {
+    on_a_wrong_disk([&](Estate& estate, NewHost& host, Bytes then) -> Task<> {
+      const auto packs = co_await take_packs_away(estate);
+      co_await expect_read_waits(host);
+      if (consents) {
+        co_await restart_with_consent(host, co_await Estate::moment());
+        co_return co_await expect_disks_byte(host);
+      }
       estate.store.objects().insert(packs.begin(), packs.end());
+      co_await expect_points_byte(host, then);
     });
-    co_await expect_withheld(estate, host);
-  });
-}
-
-TEST(WrongDisk, WhatHistoryHasLostIsReadFromTheDiskAndLeavesMomentsUnproven) {
-  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes) -> Task<> {
-    co_await take_packs_away(estate);
-    EXPECT_TRUE(co_await host.volume().read(kFlaw, 1) == host.primary->peek({kFlaw, 1}));
-    co_await host.volume().write(0, estate.noise(1));
-    EXPECT_TRUE(co_await is_unproven(estate, co_await Estate::moment()));
-  });
+  }
 }
 
 TEST(WrongDisk, ItsReadsAreCheckedAfterItsVolumeIsRetired) {
   on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes then) -> Task<> {
-    const ReassignVolumeRequest retire{.volume = "v", .keeps_serving = (co_await volume_of(estate)).session};
-    co_await estate.admin.call_leader("g", retire, 30s);
-    co_await sleep_for(30s);
-    EXPECT_TRUE(co_await host.volume().read(kFar, 100) == then.slice(kFar, 100));
-    co_await expect_withheld(estate, host);
+    co_await retire(estate);
+    co_await expect_points_byte(host, then);
   });
 }
 
@@ -166,10 +220,8 @@ TEST(WrongDisk, AReadWaitsForTheStoreOnlyWhileItsRangeIsUnchecked) {
 
 TEST(WrongDisk, GoingOnAloneLetsNoUncheckedRangeThrough) {
   for (const bool bypasses : {false, true}) {
-    const auto body = [&](Estate& estate) -> Task<> {
-      const Bytes then = co_await make_history(estate);
-      NewHost host(estate, then);
-      host.flip(kFlaw);
+    const auto story = [&](Estate& estate, NewHost& host, Bytes then) -> Task<> {
+      co_await host.stop();
       host.options.supersedes_until = Timestamp::max();  // Beside a `--from`, it is for another volume.
       co_await host.start();
       co_await host.volume().read(0, kFar);
@@ -184,88 +236,68 @@ TEST(WrongDisk, GoingOnAloneLetsNoUncheckedRangeThrough) {
       co_await sleep_for(1min);
       EXPECT_FALSE(read.settled());
       estate.network.heal();
-      EXPECT_EQ(co_await failure_of(read.get()), ErrorCode::kFailed);
+      EXPECT_TRUE(co_await read.get() == then.slice(kFlaw, 1));
     };
-    simulate(body, bypasses ? GroupPolicy{} : kGapPolicy);
+    on_a_wrong_disk(story, 0, bypasses ? GroupPolicy{} : kGapPolicy);
   }
 }
 
-Task<> read_with_consent_and_come_back(Estate& estate, bool bypasses, bool restarts) {
-  NewHost host(estate, co_await make_history(estate));
-  host.flip(kFlaw);
-  co_await host.start();
-  co_await host.volume().read(0, kFar);
-  co_await sleep_for(5s);
-  const Timestamp before = co_await Estate::moment();
-  co_await sleep_for(5s);
-  host.cut_off();
-  if (bypasses) co_await host.bypass();
-  co_await host.stop();
-  host.options.claims.clear();
-  host.options.supersedes_until = before;
-  co_await host.start();
-  const Bytes flaw = co_await with_timeout(5s, "the read", host.volume().read(kFlaw, 1));
-  EXPECT_TRUE(flaw == host.primary->peek({kFlaw, 1}));
-  if (!restarts) co_await host.volume().write(0, flaw);
-  const Timestamp after_the_read = co_await Estate::moment();
-  if (restarts) host.kill();
-  estate.network.heal();
-  if (restarts) co_await host.start();
-  co_await sleep_for(1min);
-  // After a restart the dirty range is coarse, so its copy is held with the check.
-  EXPECT_EQ((co_await volume_of(estate)).phase, restarts ? VolumePhase::kResync : VolumePhase::kProtected);
-  const Timestamp after = co_await Estate::moment();
-  EXPECT_TRUE(co_await is_unproven(estate, after));
-  host.is_held = false;
-  co_await wait_until_whole(estate);
-  for (const Timestamp moment : {after_the_read, after})
-    EXPECT_EQ(co_await failure_of(estate.restore(moment)), ErrorCode::kInGap);
-  EXPECT_EQ(co_await failure_of(estate.restore(before)), std::nullopt);
-}
-
-TEST(WrongDisk, AConsentFreesAReadInAGapGroupAndNoLaterMomentIsExact) {
+TEST(WrongDisk, WhatAConsentFreesWithoutTheClusterIsInAGap) {
   for (const bool restarts : {false, true}) {
-    simulate([&](Estate& estate) { return read_with_consent_and_come_back(estate, false, restarts); },
-             kGapPolicy);
+    const auto story = [&](Estate& estate, NewHost& host, Bytes then) -> Task<> {
+      co_await sleep_for(5s);
+      const Timestamp before = co_await Estate::moment();
+      co_await sleep_for(5s);
+      host.cut_off();
+      co_await restart_with_consent(host, before);
+      co_await expect_disks_byte(host);
+      const Timestamp after_the_read = co_await Estate::moment();
+      if (restarts) host.kill();
+      estate.network.heal();
+      host.is_held = false;
+      host.options.supersedes_until = {};
+      if (restarts) co_await host.start();
+      co_await wait_until_whole(estate);
+      co_await host.expect_mirrored();
+      EXPECT_EQ(co_await failure_of(estate.restore(after_the_read)), ErrorCode::kInGap);
+      EXPECT_TRUE(co_await estate.restore(before) == then);
+    };
+    on_a_wrong_disk(story, 0, kGapPolicy);
   }
 }
 
-TEST(WrongDisk, OneWhoseCheckHasLostItsMapIsServedOnlyWithConsent) {
-  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes) -> Task<> {
-    host.options.supersedes_until = co_await Estate::moment();
-    co_await host.volume().write(0, estate.noise(1));
-    co_await sleep_for(1s);
-    co_await host.stop();
-    co_await host.state.remove("g@v.pending");
-    host.is_held = false;
-    co_await host.start();
-    co_await expect_withheld(estate, host);
-    co_await wait_until_whole(estate);
-    co_await host.expect_mirrored();
-    co_await host.stop();
-    co_await host.start();
-    co_await expect_withheld(estate, host);
-    co_await host.stop();
-    host.options.supersedes_until = co_await Estate::moment();
-    co_await host.start();
-    EXPECT_TRUE(co_await host.volume().read(kFlaw, 1) == host.primary->peek({kFlaw, 1}));
-  });
-}
-
-TEST(WrongDisk, ARollbackMendsOneWhoseCheckHasLostItsMap) {
-  on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes then) -> Task<> {
-    co_await host.volume().write(kFar, Bytes(std::string("first")));
-    const Timestamp first = co_await Estate::moment();
-    co_await host.stop();
-    co_await host.state.remove("g@v.pending");
-    host.is_held = false;
-    co_await host.start();
-    co_await wait_until_whole(estate);
-    co_await sleep_for(10s);
-    co_await roll_back_to(estate, first);
-    EXPECT_TRUE((co_await host.volume().read(0, then.size())).text() ==
-                std::string(then.text()).replace(kFar, 5, "first"));
-  });
+TEST(WrongDisk, OneWhoseCheckCannotGoOnIsServedOnlyWithConsent) {
+  enum class Cause : uint8_t { kLostMap, kEarlierFormat, kEarlierVerdict, kUsedDirectly, kRetired };
+  using enum Cause;
+  for (const Cause cause : {kLostMap, kEarlierFormat, kEarlierVerdict, kUsedDirectly, kRetired}) {
+    simulate([&](Estate& estate) -> Task<> {
+      NewHost host(estate, co_await make_history(estate));
+      host.options.supersedes_until = co_await Estate::moment();
+      if (cause != kEarlierVerdict && cause != kUsedDirectly) host.flip(kFlaw);
+      co_await host.start();
+      co_await sleep_for(15s);
+      if (cause == kRetired) co_await retire(estate);
+      co_await host.stop();
+      if (cause == kLostMap || cause == kRetired) co_await host.state.remove("g@v.pending");
+      if (cause == kUsedDirectly) host.flip(kFlaw);
+      if (cause == kEarlierFormat || cause == kEarlierVerdict) {
+        co_await edit_note(host, [&](Note& note) {
+          note.origin.check_began = {};
+          if (cause == kEarlierVerdict) note.origin.stage = OriginStage::kRefuted;
+        });
+      }
+      host.is_held = false;
+      co_await expect_refused(host);
+      host.options.claims.clear();
+      co_await expect_refused(host);
+      host.options.supersedes_until = co_await Estate::moment();
+      co_await host.start();
+      co_await expect_disks_byte(host);
+      if (cause == kRetired) co_return;
+      co_await wait_until_whole(estate);
+      co_await host.expect_mirrored();
+    });
+  }
 }
 
 TEST(WrongDisk, ADeletedGroupsDiskIsReadWithoutTheCluster) {
@@ -277,8 +309,7 @@ TEST(WrongDisk, ADeletedGroupsDiskIsReadWithoutTheCluster) {
     host.cut_off();
     host.is_held = false;
     for (int life = 0; life < 2; ++life) {
-      EXPECT_TRUE(co_await with_timeout(5s, "the read", host.volume().read(kFlaw, 1)) ==
-                  host.primary->peek({kFlaw, 1}));
+      co_await expect_disks_byte(host);
       host.kill();
       co_await host.start();
     }
@@ -287,38 +318,12 @@ TEST(WrongDisk, ADeletedGroupsDiskIsReadWithoutTheCluster) {
 
 TEST(WrongDisk, ARetiredVolumesReadWaitsForTheClusterOrAConsent) {
   on_a_wrong_disk([](Estate& estate, NewHost& host, Bytes) -> Task<> {
-    const ReassignVolumeRequest retire{.volume = "v", .keeps_serving = (co_await volume_of(estate)).session};
-    co_await estate.admin.call_leader("g", retire, 30s);
-    co_await sleep_for(30s);
+    co_await retire(estate);
     host.cut_off();
-    const auto read = [&] { return with_timeout(1min, "the read", host.volume().read(kFlaw, 1)); };
-    EXPECT_EQ(co_await failure_of(read()), ErrorCode::kUnavailable);
-    co_await host.stop();
+    co_await expect_read_waits(host);
     host.is_held = false;
-    host.options.claims.clear();
-    host.options.supersedes_until = co_await Estate::moment();
-    co_await host.start();
-    EXPECT_TRUE(co_await read() == host.primary->peek({kFlaw, 1}));
-  });
-}
-
-TEST(KnownIssue, AVerifiedDiskThatFailsItsCheckKeepsItsExactMoments) {
-  expect_known_issue("the moment is taken back", [](bool is_verified) {
-    const auto body = [&](Estate& estate) -> Task<> {
-      NewHost host(estate, co_await make_history(estate));
-      host.flip(kFlaw);
-      const Position position = (co_await estate.state()).position;
-      host.options.claims["g"] = fmt::format("position:{}", position);
-      if (is_verified) host.options.verified["g/v"] = position;
-      co_await host.start();
-      co_await host.volume().write(0, estate.noise(1));
-      const Timestamp first = co_await Estate::moment();
-      EXPECT_FALSE(co_await is_unproven(estate, first));
-      host.is_held = false;
-      co_await wait_until_whole(estate);
-      EXPECT_EQ(co_await failure_of(estate.restore(first)), std::nullopt) << "the moment is taken back";
-    };
-    simulate(body, {}, 1);
+    co_await restart_with_consent(host, co_await Estate::moment());
+    co_await expect_disks_byte(host);
   });
 }
 
