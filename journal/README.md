@@ -7,7 +7,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | On | Entries |
 | --- | --- |
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md), [change-of-origin](change-of-origin.md), [proving-a-half-filled-disk](proving-a-half-filled-disk.md), [checked-reads](checked-reads.md) |
-| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
+| Logs and time | [hash-chain](hash-chain.md), [strays](strays.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md), [upgrade-witness](upgrade-witness.md), [etcd-voters](etcd-voters.md), [etcd-damage](etcd-damage.md) |
 | The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [store-answers](store-answers.md), [reading-back](reading-back.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md) |
@@ -37,9 +37,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [dead-tcp-client-overwrites-a-later-write](bugs/dead-tcp-client-overwrites-a-later-write.md) | Fixed |
 | [etcd-start-miscounts-a-changing-member](bugs/etcd-start-miscounts-a-changing-member.md) | Fixed |
 | [lost-journals-take-shipped-writes](bugs/lost-journals-take-shipped-writes.md) | Fixed |
-| [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | [Open](../docs/known-issues.md#lost-data) |
-| [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | [Open](../docs/known-issues.md#lost-data) |
-| [adoption-drops-what-absent-nodes-hold](bugs/adoption-drops-what-absent-nodes-hold.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | Fixed |
+| [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | Fixed |
+| [adoption-drops-what-absent-nodes-hold](bugs/adoption-drops-what-absent-nodes-hold.md) | Fixed |
 | [backdated-markers-defeat-as-of](bugs/backdated-markers-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
@@ -52,12 +52,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [mirror-follows-a-shortened-retention](bugs/mirror-follows-a-shortened-retention.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mirrors-kept-moments-are-hard-to-reach](bugs/mirrors-kept-moments-are-hard-to-reach.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [new-writes-lean-on-a-rotten-base](bugs/new-writes-lean-on-a-rotten-base.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | Fixed |
+| [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | Fixed |
 | [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | Fixed |
 | [store-without-its-disk-fails-a-sound-check](bugs/store-without-its-disk-fails-a-sound-check.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |

@@ -703,3 +703,12 @@ Not yet checked.
 | `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Not yet checked |
 | `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | Not yet checked |
 | The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Not yet checked |
+
+## Strays and rescue
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `Salvage.*` and its two known issues became `Rescue.*` and `Strays.*`. `KnownIssue.AdoptionDropsWhatUnknownNodesHold` became a plain test | Salvage is deleted. They demand the same bytes from a rescue, and no longer from a restore. Those of a salvage's own steps are gone: a leader lost halfway, a live splitter, a torn moment | Not yet checked |
+| The cases `one-lost-record-drops-all-later-ones`, `start-over-discards-unshipped-writes` and `saved-writes-in-a-copy-have-no-point` demand the bytes from `varve rescue` | They demanded a point, which [cannot be had in general](strays.md). The moments stay refused | Not yet checked |
+| The planted bug `drop-a-silent-copys-writes-in-a-gap` now strikes the sweep | Its file is gone | Not yet checked |
+| `NEED_NOT_OPEN` has the key of strays | No estate of a release has one. The object in `stored_strays_test.cc` stands in | Not yet checked |

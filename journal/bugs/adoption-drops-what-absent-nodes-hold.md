@@ -1,6 +1,6 @@
 # An adoption drops what only absent nodes hold
 
-**Found by** a model, by reading its own [fix](etcd-loss-discards-sound-journals.md). **State:** fixed in part.
+**Found by** a model, by reading its own [fix](etcd-loss-discards-sound-journals.md). **State:** fixed.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ Up to 10 s for a node that hangs.
 ## Test
 
 `InheritedTail.IsNotDroppedWhileItsNodesAreDown`, `InheritedTail.IsNotDroppedIfItsNodesFallSilentDuringTheAdoption` and `SecondSite.AdoptsWhileNodesOfItsOwnAreDown`. `KnownIssue.AdoptionDropsWhatUnknownNodesHold` shows what is left.
+
+## The rest
+
+Such a node's writes lie in the adoption's gap, so it stores them as [strays](../strays.md) when it returns. `InheritedTail.OfNodesThatReturnAfterTheAdoptionIsRescued` has replaced the known issue's test.

@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [what a salvage leaves](#what-a-salvage-leaves).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed.
 
 ## How it showed
 
@@ -335,3 +335,8 @@ By reading, so may a live host after the nodes were down for a minute, since the
 A live copy that had gone back past a gap's record ended the epoch beside a silent one, and etcd had not noted the gap. The gap's earlier moments were then points again.
 Asking every node was rejected, since each failover would wait for the slowest. But a leader tells *every* node of such a gap, so any one will do, and the failover waits for its new copies anyway. It now asks those, for one more round trip.
 `GoneBack.AFailoverBesideASilentCopyHearsOfAGapFromItsNewCopy` tests it. If they missed the news or have restarted since, the gap still returns only with its splitter.
+
+## Strays
+
+Salvage has given way to [strays](../strays.md), which depend on no parting, base or later history. That closes all that a salvage left, and the limit too: the writes behind a hole in the only copy are rescued.
+The tests are `Rescue.GivesThemThoughTheVolumeWasRecoveredFirst`, `Rescue.GivesASilentCopysWritesAndThoseMadeInsideTheGap` and `Rescue.GivesWhatLiesBehindAHoleInTheOnlyCopy`.

@@ -1,6 +1,6 @@
 # One lost record drops all later ones
 
-**Found by** the simulator, in [seed 2448](../judges.md). It passed for lawful until a model tester read that. **State:** open.
+**Found by** the simulator, in [seed 2448](../judges.md). It passed for lawful until a model tester read that. **State:** fixed.
 
 ## How it showed
 
@@ -21,6 +21,10 @@ A fix was designed against the code, and not built. If only the payload is damag
 | The gap must be noted before any reader gets the stand-in | Otherwise the zeros pass for exact |
 | A lost sector usually takes a small write's fields too | Then nothing names the range, and no later moment can be shown to be whole |
 
+## Fix
+
+The gap stays, and the bookmark is refused. But each copy stores the writes behind the hole as [strays](../strays.md), and `varve rescue --until` gives them up to the bookmark.
+
 ## Test
 
-`tests/known_issues/loss/one-lost-record-drops-all-later-ones.py` is expected to fail.
+`Rescue.GivesTheWritesAfterOneThatEveryCopyHasLost`, and [the case](../../tests/known_issues/fixed/one-lost-record-drops-all-later-ones.py), which now asks for the rescued bytes.

@@ -1,6 +1,6 @@
 # A salvage drops more writes than was listed
 
-**Found by** a model, by reading its own [salvage](node-reverted-with-its-memory-cuts-the-log-short.md#what-a-salvage-leaves). **State:** fixed in part.
+**Found by** a model, by reading its own [salvage](node-reverted-with-its-memory-cuts-the-log-short.md#what-a-salvage-leaves). **State:** fixed.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ It does not wait for a copy that is still away, so that one's part is dropped.
 ## Writes that end inside a copy or a rollback
 
 Nothing was built. We argued that no design can keep them, since no disk ever held that content, and a second reader did not accept the argument. So it stays open, with no test.
+
+## The rest
+
+Salvage has given way to [strays](../strays.md), which need no whole content. Each copy stores what it can read whenever it returns. The tests are `Rescue.JoinsDamagedCopiesThatReturnFarApart` and `Rescue.GivesThemThoughTheyEndInsideACopy`.

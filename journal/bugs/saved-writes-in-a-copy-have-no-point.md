@@ -1,6 +1,6 @@
 # Writes that are saved during a copy are in no point
 
-**Found by** a model tester, in the manual, which admitted it. **State:** open.
+**Found by** a model tester, in the manual, which admitted it. **State:** fixed.
 
 ## How it showed
 
@@ -21,6 +21,10 @@ These were weighed, and none was built.
 
 In a first copy or a recopy, the bytes that have not been sent are on the lost disk alone, so no whole moment can exist.
 
+## Fix
+
+[`varve rescue`](../strays.md) gives the ranges that the application has written since the last point, with their bytes. The timeline's changes do tell a zeroing from a range that is yet to be copied, so no format changed. Over a clone's source, that is the whole volume. These writes are still in no point.
+
 ## Test
 
-`tests/known_issues/loss/saved-writes-in-a-copy-have-no-point.py` is expected to fail.
+`Rescue.GivesTheWritesOfAFirstCopyAndNothingThatItHasCopied`, and [the case](../../tests/known_issues/fixed/saved-writes-in-a-copy-have-no-point.py), which now asks for the rescued bytes.

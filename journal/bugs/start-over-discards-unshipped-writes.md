@@ -1,6 +1,6 @@
 # Starting over discards unshipped writes
 
-**Found by** a model tester, in the manual, which admitted it. **State:** fixed for bookmarks.
+**Found by** a model tester, in the manual, which admitted it. **State:** fixed.
 
 ## How it showed
 
@@ -27,6 +27,10 @@ Refusing while any write is unshipped would refuse always, since hosts go on wri
 
 The fix is such a command: one that applies the journals' tail to a standby's disks before the start over.
 
+## The rest
+
+A start over now stores the unshipped writes as [strays](../strays.md) before it replaces the catalogue, and `varve rescue` gives them as a layer for a standby's disk. That delays it by one upload of the backlog.
+
 ## Test
 
-`StartOver.WaitsUntilABookmarkOfUnshippedWritesIsRestoredOrGivenUp`, and `tests/known_issues/fixed/start-over-discards-a-bookmark-that-restores.py`. `tests/known_issues/loss/start-over-discards-unshipped-writes.py` shows what is left, and is expected to fail.
+`StartOver.WaitsUntilABookmarkOfUnshippedWritesIsRestoredOrGivenUp`, `StartOver.KeepsTheUnshippedWritesForARescue`, and the cases `start-over-discards-a-bookmark-that-restores` and `start-over-discards-unshipped-writes`. The last now asks for the rescued bytes.

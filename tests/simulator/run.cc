@@ -12,6 +12,7 @@
 #include "simulator/nemesis.h"
 #include "simulator/snapshot.h"
 #include "simulator/standby.h"
+#include "simulator/stray_judge.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve::sim {
@@ -75,7 +76,7 @@ class Run {
     for (Machine& host : hosts_) host.kill();
     if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
     admitting.cancel();
-    for (Machine& node : estate_.nodes) node.power_cut();
+    co_await judge_strays(estate_, std::span(estate_.plan.groups).first(auditors_.size()));
     if (has_standby_) co_await standby_.catch_up(auditors_);
     co_await audit_store();
     judge();

@@ -7,6 +7,7 @@
 #include "node/admin/membership.h"
 #include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
+#include "node/catalogue/stray_list.h"
 #include "node/collect/burial.h"
 #include "node/history/origins.h"
 #include "protocol/origin_messages.h"
@@ -110,6 +111,7 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     if (!only_group.empty())
       std::erase_if(inventory.failed_volumes,
                     [&](const FailedVolume& each) { return !each.name.starts_with(only_group + "/"); });
+    inventory.strays = (co_await load_strays(parts_.kv, std::string(kStraysFolder))).kept;
     inventory.etcd_answered = true;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;

@@ -12,6 +12,7 @@
 #include "protocol/order_messages.h"
 #include "protocol/origin_messages.h"
 #include "protocol/report_messages.h"
+#include "protocol/stray_messages.h"
 
 namespace varve {
 namespace {
@@ -99,6 +100,8 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
   record<AcceptLossRequest>(server, audit, [=](auto& request, auto&) {
     return Deed{"accept-loss", fmt::format("{} from record {}", group(request), request.record)};
   });
+  record<DropStraysRequest>(server, audit,
+                            [=](auto& request, auto&) { return Deed{"drop-strays", group(request)}; });
   record<ReassignVolumeRequest>(server, audit, [=](auto& request, auto&) {
     const std::string volume = group(request) + "/" + request.volume;
     return request.host ? Deed{"move-volume", volume + " to " + *request.host}

@@ -125,6 +125,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
     {kComparing, "comparing", kWarning, kUnprotects, "in-doubt",
      "After a crash, {} is being compared with its history, and new moments are refused until that ends",
      "It goes on by itself while the splitter runs. `varve wait --protected` waits for it."},
+    {kStrays, "strays", kWarning, kNone, "", "The journals had writes to {} that may be in no point",
+     "`varve rescue --to DIR` gives them back. Once they are not needed, as when the hosts' disks still have "
+     "them, run `varve rescue --drop`."},
     {kFewCopies, "few-copies", kWarning, kNone, "degraded",
      "Some writes of {} have fewer copies than the policy asks",
      "They are copied again by themselves, if enough nodes are up."},

@@ -50,6 +50,7 @@ enum class Cause : uint8_t {
   kRollingBack,
   kFirstCopy,
   kComparing,
+  kStrays,
   kFewCopies,
   kSlowed,
   kCollectionFailing,

@@ -7,6 +7,7 @@
 #include "node/log/intake.h"
 #include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/strays.h"
 
 namespace varve {
 namespace {
@@ -237,6 +238,22 @@ void examine_drill(GroupReport& group, const ClusterReport& report) {
     group.symptoms.push_back({kDrillOverdue, name, drill.ended + drill.every});
 }
 
+void examine_strays(GroupReport& group, const ClusterReport& report) {
+  const std::string folder = strays_folder(group.group.id);
+  auto object = std::ranges::lower_bound(report.strays, folder, {}, &ListedObject::key);
+  if (object == report.strays.end() || !object->key.starts_with(folder)) return;
+  const std::vector<Outage> inexact = inexact_stretches(group.log->state);
+  std::optional<Timestamp> since;
+  uint64_t bytes = 0;
+  for (; object != report.strays.end() && object->key.starts_with(folder); ++object) {
+    const std::optional<StrayName> name = StrayName::parse(object->key);
+    if (!name || !name->meets(inexact)) continue;
+    since = since.value_or(name->first);
+    bytes += object->size;
+  }
+  if (since) group.symptoms.push_back({kStrays, group.group.name, since, format_size(bytes) + " are stored"});
+}
+
 void examine_damage(ClusterReport& report) {
   if (!report.collector || report.collector->damage.empty()) return;
   Symptom symptom{kDamage, "", {}, format_count(report.collector->damage.size(), "object")};
@@ -268,6 +285,7 @@ void diagnose(ClusterReport& report) {
     if (group.log) {
       examine_log(group);
       examine_shipping(group, report);
+      examine_strays(group, report);
     } else {
       examine_leaderless(group, report);
     }

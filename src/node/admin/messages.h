@@ -20,6 +20,7 @@ struct Inventory {
   std::optional<BucketTrouble> bucket_trouble;
   std::vector<FailedVolume> failed_volumes;
   std::string doubt_of_revocations;
+  std::vector<ListedObject> strays;
 };
 
 struct InventoryRequest {

@@ -80,6 +80,7 @@ struct ClusterReport {
   std::map<std::string, Drill> drills;
   std::vector<FailedVolume> failed_volumes;
   std::string doubt_of_revocations;
+  std::vector<ListedObject> strays;
   std::vector<Symptom> symptoms;                  // Of the cluster and its nodes. Each group has its own.
   std::map<std::string, std::string> unanswered;  // The error, by what was asked about.
 

@@ -186,7 +186,8 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   ClusterReport report{.etcd_answered = inventory.etcd_answered,
                        .bucket_trouble = inventory.bucket_trouble,
                        .failed_volumes = inventory.failed_volumes,
-                       .doubt_of_revocations = inventory.doubt_of_revocations};
+                       .doubt_of_revocations = inventory.doubt_of_revocations,
+                       .strays = inventory.strays};
   if (options.with_groups) {
     for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
   } else {

@@ -19,6 +19,7 @@
 #include "node/collect/pack_queue.h"
 #include "node/collect/read_back.h"
 #include "node/collect/scrub_pass.h"
+#include "node/collect/stray_upkeep.h"
 #include "node/collect/trace.h"
 #include "node/collect/turn.h"
 
@@ -290,6 +291,7 @@ class NodeCollector : public Collector {
     Collection collection(parts, cluster_, condemned_, upkeep_, settings, doing);
     CollectReport later = co_await collection.run(status);
     report += std::move(later);
+    co_await collect_strays(parts.kv, parts.bucket);
     status.last_collection = runtime().wall_time();
     status.last_report = report;
     status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));

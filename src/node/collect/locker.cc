@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "node/catalogue/stray_list.h"
 #include "node/collect/damage.h"
 #include "node/collect/earlier_versions.h"
 #include "node/collect/hold.h"
@@ -48,11 +49,12 @@ Task<uint64_t> last_change_of_nodes(Kv& kv) {
 class Garbage {
  public:
   Garbage(const Bucket& bucket, const Roots& roots, ObjectSet needed, ObjectSet in_all_versions,
-          PackTable table)
+          PackTable table, std::vector<ListedObject> strays)
       : bucket_(bucket),
         needed_(std::move(needed)),
         in_all_versions_(std::move(in_all_versions)),
-        table_(std::move(table)) {
+        table_(std::move(table)),
+        strays_(std::move(strays)) {
     for (const Catalogue& catalogue : roots.catalogues)
       newest_[catalogue_series(bucket, catalogue.group.name).folder()] = catalogue.sequence;
     newest_[roster_series(bucket).folder()] = roots.roster;
@@ -60,6 +62,8 @@ class Garbage {
 
   bool contains(const OwnKey& own, std::string_view key) {
     if (own.kind == OwnKey::Kind::kLabel || own.kind == OwnKey::Kind::kRevocations) return false;
+    if (own.kind == OwnKey::Kind::kStrays)
+      return !std::ranges::binary_search(strays_, key, {}, &ListedObject::key);
     if (own.kind == OwnKey::Kind::kCatalogue) {
       const auto series = newest_.find(key.substr(0, key.rfind('/') + 1));
       return series == newest_.end() || Series(bucket_, series->first).is_superseded(key, series->second);
@@ -74,6 +78,7 @@ class Garbage {
   ObjectSet needed_;
   ObjectSet in_all_versions_;
   PackTable table_;
+  std::vector<ListedObject> strays_;
   std::map<std::string, uint64_t, std::less<>> newest_;
 };
 
@@ -266,8 +271,9 @@ Task<> Locker::find_garbage(LockPass& pass) {
     ObjectSet needed = needs.objects();
     (needed += *held) += earlier.bases;
     pass.needed = needs.objects();  // A hold also names ids that were never used.
+    StrayList strays = co_await load_strays(parts_.kv, std::string(kStraysFolder));
     const auto garbage = std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), earlier.packs,
-                                                   std::move(ledger.table));
+                                                   std::move(ledger.table), std::move(strays.kept));
     pass.is_garbage = std::bind_front(&Garbage::contains, garbage);
   };
   try {

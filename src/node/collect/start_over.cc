@@ -10,9 +10,11 @@
 #include "node/collect/ledger.h"
 #include "node/collect/lost_commits.h"
 #include "node/collect/roots.h"
+#include "node/collect/stray_upkeep.h"
 #include "protocol/cluster_client.h"
 #include "protocol/orders.h"
 #include "protocol/ship_messages.h"
+#include "stored/format/strays.h"
 #include "stored/timeline/objects.h"
 
 namespace varve {
@@ -178,7 +180,7 @@ Task<> forget_objects(Kv& kv) {
   co_await condemned.refresh();
   const std::set<uint64_t>& writers = condemned.objects().enrolled;
   co_await condemned.retire({writers.begin(), writers.end()});
-  for (const std::string_view prefix : {kPinsPrefix, kDamagePrefix, kHoldKey, kLedgerKey}) {
+  for (const std::string_view prefix : {kPinsPrefix, kDamagePrefix, kHoldKey, kLedgerKey, kStraysFolder}) {
     for (const KvEntry& entry : (co_await kv.list(std::string(prefix))).entries)
       co_await kv.commit({.changes = {{entry.key, std::nullopt}}});
   }
@@ -203,6 +205,7 @@ Task<> restart_group(const Collector::Parts& parts, ClusterClient& cluster, uint
     record.catalogue = {.sequence = era * kEraLength, .group = last.group, .deleted = true};
     if (group.exists() && group.value.id == last.group.id) {
       const GroupState state = co_await cluster.call_leader(name, ForgetHistoryRequest{}, kPatience);
+      co_await set_aside_unreleased(parts.kv, parts.bucket, cluster, group.value, state.position);
       record.catalogue = {.sequence = era * kEraLength,
                           .group = group.value,
                           .state = state,

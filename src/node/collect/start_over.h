@@ -2,7 +2,8 @@
 //
 // If the history is there all the same, the bucket is only labelled again. Otherwise it was emptied or is a
 // new one, and the cluster begins an era in it: each group forgets its history and keeps its name, policy,
-// volumes and hosts, and the splitters copy their volumes again. If that is cut short, asking again ends it.
+// volumes and hosts, and the splitters copy their volumes again. The unshipped writes become strays. If that
+// is cut short, asking again ends it.
 #pragma once
 
 #include "node/collect/collector.h"

@@ -25,6 +25,7 @@ std::vector<Part> all_parts() {
                              {"ledger/", kHint},
                              {"doctor/", kHint},
                              {"revocations/", kRevocations},
+                             {"strays/", kStrays},
                              {"mirror/", kCatalogue}};
   for (int digit = 0; digit < 16; ++digit) {
     parts.push_back({fmt::format("{}{:x}", kCataloguesFolder, digit), kCatalogue});

@@ -8,7 +8,16 @@
 namespace varve {
 
 struct OwnKey {
-  enum class Kind : uint8_t { kLabel, kCatalogue, kPack, kTimeline, kHollowNote, kHint, kRevocations };
+  enum class Kind : uint8_t {
+    kLabel,
+    kCatalogue,
+    kPack,
+    kTimeline,
+    kHollowNote,
+    kHint,
+    kRevocations,
+    kStrays
+  };
   Kind kind = Kind::kHint;
   PackId id;             // Of a pack, a timeline's object or a note.
   uint32_t version = 0;  // Of a pack.

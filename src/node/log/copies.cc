@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/epoch_ends.h"
 #include "node/log/successors.h"
 
 namespace varve {
@@ -11,7 +12,6 @@ constexpr double kSpareCopyLimit = 0.86;
 constexpr Duration kLostTrimNoticed = 60s;  // Unless the journal is filling.
 constexpr Duration kRoomIsKeptFor = 60s;
 constexpr Duration kSlowSync = 500ms;
-constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
 void verify(std::span<const Record> records) {
   for (size_t i = 0; i < records.size(); ++i) {
@@ -227,34 +227,29 @@ Task<Done> Copies::handle(TrimRequest request) {
   co_return Done{};
 }
 
-void Copies::tidy(GroupId group, const Placement& placement, const GroupState& released,
-                  const NodeName& self) {
-  const std::set<Epoch> kept = placement.deleted ? std::set<Epoch>() : placement.unheard_epochs(self);
+std::vector<StreamId> Copies::tidy(GroupId group, const Placement& placement, Position released,
+                                   const NodeName& self) {
   // An epoch with a later count may be in the making.
   const auto is_over = [&](Epoch epoch) {
     return placement.deleted ||
            (epoch != placement.open.epoch && epoch_count(epoch) <= epoch_count(placement.open.epoch));
   };
-  std::erase_if(
-      spent_, [&](StreamId stream) { return stream.group == group || !journal_.streams().contains(stream); });
-  for (const StreamId stream : streams_of(group)) {
-    if (!is_over(stream.epoch) || kept.contains(stream.epoch)) continue;
-    Position last;
-    for (const LogSpan& span : placement.closed) {
-      if (span.epoch == stream.epoch) last = std::max(last, span.last);
-    }
-    if (last == Position{}) journal_.trim(stream, kEveryPosition);
-    if (last <= released.position) spent_.insert(stream);
-  }
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
-  // One shared record stays, to show how far the stream had come.
-  for (const UnheardCopy& copy : placement.unheard) {
-    const Position shipped = std::min(copy.shared(), released.position);
-    if (copy.holder.node == self && shipped != Position{} && journal_.streams().contains({group, copy.epoch}))
-      journal_.trim({group, copy.epoch}, shipped - 1);
+  trim(make_trim(group, placement, released, self));
+  const std::set<Epoch> unheard = placement.unheard_epochs(self);
+  std::vector<StreamId> left;
+  for (const StreamId stream : streams_of(group)) {
+    // An etcd that has gone back has forgotten later epochs, and its log has jumped past them.
+    const bool is_passed =
+        placement.open.epoch != Epoch{} && journal_.streams().at(stream).last < placement.open.first;
+    if (placement.deleted) {
+      journal_.trim(stream, kEveryPosition);
+    } else if ((is_over(stream.epoch) || is_passed) && !unheard.contains(stream.epoch)) {
+      left.push_back(stream);
+    }
   }
-  trim({group, released.position, kept});
+  return left;
 }
 
 std::set<StreamId> Copies::tries_after(StreamId open) const {
@@ -277,7 +272,11 @@ void Copies::drop(const std::set<StreamId>& tries) {
 void Copies::trim(const TrimRequest& request) {
   const GroupId group = request.group;
   for (const StreamId stream : streams_of(group)) {
-    if (!request.kept.contains(stream.epoch)) journal_.trim(stream, request.through);
+    if (const auto through = request.through.find(stream.epoch); through != request.through.end()) {
+      journal_.trim(stream, through->second);
+    } else if (const StreamExtent& held = journal_.streams().at(stream); held.is_only_opened()) {
+      journal_.trim(stream, std::min(held.last, request.released));
+    }
   }
   for (auto it = live_.lower_bound({group, {}}); it != live_.end() && it->first.group == group; ++it)
     it->second.trimmed = now();
@@ -290,9 +289,7 @@ std::optional<GroupState> Copies::committed(StreamId stream) const {
 
 std::set<GroupId> Copies::groups() const {
   std::set<GroupId> groups;
-  for (const auto& [stream, extent] : journal_.streams()) {
-    if (!spent_.contains(stream)) groups.insert(stream.group);
-  }
+  for (const auto& [stream, extent] : journal_.streams()) groups.insert(stream.group);
   for (const auto& [stream, live] : live_) groups.insert(stream.group);
   return groups;
 }

@@ -43,8 +43,10 @@ class Copies {
   void go_back(StreamId stream);
   bool has_gone_back(StreamId stream) const;
 
-  // Drops what the placement shows to be of no more use. It must have been read from etcd, not from a mirror.
-  void tidy(GroupId group, const Placement& placement, const GroupState& released, const NodeName& self);
+  // Drops what the placement shows to be of no more use. It must have been read from etcd after `released`,
+  // and not from a mirror. Returns the streams that are over and have records left: see leftovers.h.
+  std::vector<StreamId> tidy(GroupId group, const Placement& placement, Position released,
+                             const NodeName& self);
 
   // The epochs that were prepared here to follow that one, and have only their opening snapshots.
   std::set<StreamId> tries_after(StreamId open) const;
@@ -117,7 +119,6 @@ class Copies {
   uint64_t life_ = runtime().random();
   std::optional<Instant> last_release_;
   std::map<StreamId, Live> live_;
-  std::set<StreamId> spent_;  // Their epochs are over, and all of their records are released.
 };
 
 }  // namespace varve

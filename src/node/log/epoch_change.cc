@@ -5,11 +5,11 @@
 #include <ranges>
 
 #include "node/log/choose_nodes.h"
+#include "node/log/epoch_ends.h"
 #include "node/log/last_commit.h"
 #include "node/log/log_notes.h"
 #include "node/log/lost_labels.h"
 #include "node/log/noted_vouches.h"
-#include "node/log/salvage.h"
 #include "node/log/standstill.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
@@ -223,16 +223,13 @@ std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
   return spans;
 }
 
-// A log that has lost records may now part from an earlier silent copy sooner.
-void list_unheard(Placement& placement, const LogEnd& end, const std::optional<LostTail>& loss,
-                  const GroupState& released) {
-  if (placement.unheard.empty() && end.unheard.empty()) return;
-  const Parting parting = parting_at(state_at_end(end.tail));
-  for (const UnheardCopy& copy : end.unheard) placement.unheard.emplace_back(copy).parting = parting;
-  for (UnheardCopy& copy : placement.unheard) {
-    if (copy.parting.position > parting.position) copy.parting = parting;
-    if (loss && copy.parting.position >= loss->first) copy.parting = parting_at(released);
-  }
+// Beyond what etcd knew, a copy that was not heard may have other records than those that were.
+EpochEnd end_of_epoch(const LogEnd& end, const Recorded& log, const std::optional<LostTail>& loss) {
+  const LogMark last = last_kept(end, loss);
+  if (!end.from_disks && end.unheard.empty()) return {last.position, last};
+  const Position noted = end.cut_short ? Position{} : log.note.value.last.position;
+  const Position known = std::max({noted, log.released.value.position, log.placement.value.open.first});
+  return {std::min(known, last.position), last};
 }
 
 Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& group, const LogSpan& open,
@@ -370,6 +367,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   times.note("copy");
 
   next.state.apply(snapshot);
+  const EpochEnd epoch_end = end_of_epoch(end, log, change.loss);
 
   // The old leader may release records meanwhile. That changes nothing in the end of a live copy, so the tail
   // is not copied again.
@@ -378,13 +376,14 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.open = open;
     next.placement.abandoned.clear();
     const uint64_t called_off = std::exchange(next.placement.tries_called_off, 0);
-    list_unheard(next.placement, end, change.loss, released.value);
-    if (!may_lack_writes(next.state) && !has_open_gap(next.state)) next.placement.unheard.clear();
+    std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
+    if (!may_lack_writes(next.state)) next.placement.unheard.clear();
     const size_t vouches = old.value.vouches.size();
     take_up_vouches(next.placement, released.value.position);
     next.placement.opened = make_note(open.epoch, next.state, released.value);
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);
+    note_end(next.placement, old.value, epoch_end, released.value.position);
     next.released = released.value;
     KvTransaction swap{
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/epoch_ends.h"
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
@@ -381,20 +382,19 @@ Task<> Leader::release(GroupState shipped) {
         const auto is_known = [&](const auto& entry) {
           return entry.second.attachments <= shipped.attachments;
         };
-        const auto is_needless = [&](const UnheardCopy&) {
-          return !may_lack_writes(committed_) && !has_open_gap(committed_);
-        };
+        const auto is_needless = [&](const UnheardCopy&) { return !may_lack_writes(committed_); };
         return std::erase_if(placement.closed, is_unwanted) + std::erase_if(placement.announced, is_known) +
                    std::erase_if(placement.unheard, is_needless) >
                0;
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
+  const Position recorded_until = shipped.position;  // A later release may be of a log that has lost records.
   if (shipped.position > released_.position) released_ = std::move(shipped);
   context_.recent.trim(group_.id, released_.position);
   released_at_ = now();
   passed_at_.reset();
   if (deposed_) co_return;
-  for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
+  for (const NodeName& node : holders) tasks_.spawn(send_trim(node, recorded_until));
   for (const NodeName& node : placement_.open.nodes()) laps_at_release_[node] = context_.journal_laps(node);
 }
 
@@ -449,10 +449,9 @@ Task<> Leader::note_in_etcd(Timestamp time) {
 
 void Leader::add_late_vouches(GroupState& state) const { add_vouches(state, placement_, state.position); }
 
-Task<> Leader::send_trim(NodeName node) {
+Task<> Leader::send_trim(NodeName node, Position released) {
   try {
-    const TrimRequest request{group_.id, released_.position, placement_.unheard_epochs(node)};
-    co_await context_.ask(node, request, 5s, Lane::kControl);
+    co_await context_.ask(node, make_trim(group_.id, placement_, released, node), 5s, Lane::kControl);
   } catch (const Error&) {  // Its own tidying will read the release from etcd.
   }
 }

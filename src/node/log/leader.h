@@ -104,7 +104,7 @@ class Leader : public GroupLog {
   std::vector<LogSpan> committed_spans() const;
   Task<> note_loss(Position first);
   bool has_unreleased_spans() const;
-  Task<> send_trim(NodeName node);
+  Task<> send_trim(NodeName node, Position released);
 
   LogContext& context_;
   GroupInfo group_;

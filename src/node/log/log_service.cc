@@ -8,6 +8,7 @@
 #include "node/log/each_log.h"
 #include "node/log/frame_server.h"
 #include "node/log/inherited_tail.h"
+#include "node/log/leftovers.h"
 #include "node/log/log_notes.h"
 #include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
@@ -252,7 +253,7 @@ class RunningLogService : public LogService {
   const Totals& totals() {
     if (now() < totals_.good_until) return totals_;
     std::set<GroupId> held = context_.copies.groups();
-    for (const GroupId stray : strays_) held.erase(stray);
+    for (const GroupId group : foreign_) held.erase(group);
     totals_ = {.good_until = now() + kTotalsLast,
                .streams_held = static_cast<uint32_t>(held.size()),
                .write_rate = context_.copies.write_rate()};
@@ -401,19 +402,22 @@ class RunningLogService : public LogService {
       return placement != nullptr && !placement->deleted && placement->open.epoch == stream.epoch;
     });
     co_await parallel_for(groups.size(), 4, [&](size_t index) -> Task<> {
-      const auto placement = co_await load<Placement>(context_.kv, placement_key(groups[index]));
-      const auto released = co_await load<GroupState>(context_.kv, released_key(groups[index]));
-      if (!placement.exists()) co_return co_await note_if_stray(groups[index]);
-      context_.copies.tidy(groups[index], placement.value, released.value, context_.self);
-      co_await drop_failed_tries(groups[index], placement);
+      const GroupId group = groups[index];
+      const GroupState released = (co_await load<GroupState>(context_.kv, released_key(group))).value;
+      const auto placement = co_await load<Placement>(context_.kv, placement_key(group));
+      if (!placement.exists()) co_return co_await note_if_foreign(group);
+      for (const StreamId stream :
+           context_.copies.tidy(group, placement.value, released.position, context_.self))
+        leftovers_.sweep(stream, placement.value, released);
+      co_await drop_failed_tries(group, placement);
     });
   }
 
   // No command can read a log that an adoption has left behind, so it does not keep the node from being
   // drained. It may be another bucket's, so its records stay.
-  Task<> note_if_stray(GroupId group) {
+  Task<> note_if_foreign(GroupId group) {
     if (co_await context_.kv.get(kLogsAdoptedKey) && !co_await context_.kv.get(placement_key(group)))
-      strays_.insert(group);
+      foreign_.insert(group);
   }
 
   // Each try at an epoch leaves a snapshot, and its swap may be on its way. So they are called off in etcd
@@ -427,13 +431,14 @@ class RunningLogService : public LogService {
   }
 
   Totals totals_;
-  std::set<GroupId> strays_;
+  std::set<GroupId> foreign_;
   LogContext context_;
   OutlierCheck outlier_check_{context_, [this] { return health().load(); }};
   Supervisor supervisor_{context_, outlier_check_};
   FrameServer frames_{context_.copies, supervisor_};
   LogNotes notes_{context_, supervisor_};
   UnshippedGaps unshipped_gaps_{context_, supervisor_};
+  Leftovers leftovers_{context_};
   Scope tasks_;
 };
 

@@ -139,8 +139,8 @@ struct TrimRequest {
   static constexpr std::string_view kMethod = "copy.trim";
   using Reply = Done;
   GroupId group;
-  Position through;
-  std::set<Epoch> kept;  // As in Placement::unheard.
+  Position released;
+  std::map<Epoch, Position> through;  // Later records, and those of other epochs, may be strays.
 };
 
 // Sent before the group is deleted.

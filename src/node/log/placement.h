@@ -59,12 +59,12 @@ struct LogNote {
   bool operator==(const LogNote&) const = default;
 };
 
-// Where the log ended an epoch of which a copy may have more.
+// No longer written or used, but stored placements have it.
 struct Parting {
   struct Volume {
     WriteId last_write;
     Timestamp written_at;
-    bool is_whole = false;  // Its content was one that its primary once held.
+    bool is_whole = false;
   };
   Position position;
   Timestamp time;
@@ -78,10 +78,7 @@ struct UnheardCopy {
   Position released;  // At that time.
   Position noted;     // Up to here the log is known to be whole.
   Parting parting;
-  bool is_heard = false;  // It is still listed only because a gap is open: see salvage.h.
-
-  // The log has all of its records up to here.
-  Position shared() const { return std::min(noted, parting.position); }
+  bool is_heard = false;  // No longer used.
 };
 
 // How much of an epoch's stream the log has taken. It outlasts the epoch's spans.

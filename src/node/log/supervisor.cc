@@ -4,7 +4,6 @@
 
 #include "node/log/choose_nodes.h"
 #include "node/log/noted_vouches.h"
-#include "node/log/salvage.h"
 #include "node/log/span_repair.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
@@ -21,7 +20,6 @@ constexpr size_t kUrgentAttempts = 3;
 constexpr Duration kLongestRetryPause = 250ms;
 constexpr Duration kRepairInterval = 1s;
 constexpr Duration kHearingInterval = 200ms;  // A node's restart must not leave a warning for long.
-constexpr Duration kSalvageInterval = 5s;
 constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
 constexpr Duration kLongestCalm = 1min;
@@ -498,8 +496,6 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   group.repairing.spawn(
       repeat("hearing the late copies of " + name, kHearingInterval,
              [this, leader, admission] { return hear_late_copies(context_, *leader, *admission); }));
-  group.repairing.spawn(repeat("salvaging lost writes of " + name, kSalvageInterval,
-                               [this, leader] { return salvage_into_gap(context_, *leader); }));
 }
 
 Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand) {

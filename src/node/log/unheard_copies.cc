@@ -26,6 +26,11 @@ bool may_lack_writes(const VolumeState& volume) {
   return volume.doubt != Doubt::kNone || (volume.rechecked_since && volume.session != Session{});
 }
 
+// Nothing lies between the volume's last record and this one, but for checks and vouches.
+bool is_next_of(const VolumeState& volume, const Record& record) {
+  return record.write > volume.last_write && record.write - volume.last_write - 1 <= record.routine_before;
+}
+
 // Routine records up to `last` only take their places in the volume's chain.
 void pass_over(VolumeState& volume, WriteId last, uint64_t write_hash) {
   volume.idle_records += last - volume.last_write;
@@ -72,13 +77,26 @@ class Hearing {
  private:
   // Every record that it can give after etcd's note.
   Task<> read(std::function<Task<>(Record)> take) {
-    const StreamExtent range{.first = std::max(copy_.noted + 1, held_.first), .last = held_.last};
-    return read_copy(context_, stream_.group, copy_, range, std::move(take),
-                     [this](Position at, bool is_hole) {
-                       outcome_.has_holes |= is_hole;
-                       outcome_.has_said_all &= is_hole;
-                       return attachment_at(at);
-                     });
+    for (Position next = std::max(copy_.noted + 1, held_.first); next <= held_.last;) {
+      std::vector<Record> records = co_await fetch(next);
+      if (!std::ranges::all_of(records, &Record::is_intact))
+        throw Error(ErrorCode::kUnavailable, "records arrived damaged");
+      next = next + std::max<size_t>(records.size(), 1);
+      for (Record& record : records) co_await take(std::move(record));
+    }
+  }
+
+  Task<std::vector<Record>> fetch(Position from) {
+    try {
+      const FetchRequest request{stream_, from, kFetchBytes};
+      co_return co_await context_.ask(copy_.holder.node, request, kFetchTimeout, Lane::kBulk);
+    } catch (const Error& error) {
+      const bool is_hole = error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kDamaged;
+      if (!is_hole && error.code() != ErrorCode::kFailed) throw;
+      outcome_.has_holes |= is_hole;
+      outcome_.has_said_all &= is_hole;
+    }
+    co_return attachment_at(from);
   }
 
   // The log's own state stands in for an attachment that it has too.
@@ -257,47 +275,18 @@ bool awaits_copies(const GroupState& state) {
   return std::ranges::any_of(state.volumes, [](const auto& entry) { return entry.second.awaits_copies; });
 }
 
-}  // namespace
-
-bool is_next_of(const VolumeState& volume, const Record& record) {
-  return record.write > volume.last_write && record.write - volume.last_write - 1 <= record.routine_before;
-}
-
-Task<> read_copy(LogContext& context, GroupId group, const UnheardCopy& copy, StreamExtent range,
-                 std::function<Task<>(Record)> take,
-                 std::function<std::vector<Record>(Position, bool is_hole)> stand_in) {
-  for (Position next = range.first; next <= range.last;) {
-    std::vector<Record> records;
-    try {
-      const FetchRequest request{{group, copy.epoch}, next, kFetchBytes};
-      records = co_await context.ask(copy.holder.node, request, kFetchTimeout, Lane::kBulk);
-    } catch (const Error& error) {
-      const bool is_hole = error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kDamaged;
-      if (!is_hole && error.code() != ErrorCode::kFailed) throw;
-      records = stand_in(next, is_hole);
-    }
-    if (!std::ranges::all_of(records, &Record::is_intact))
-      throw Error(ErrorCode::kUnavailable, "records arrived damaged");
-    next = next + std::max<size_t>(records.size(), 1);
-    for (Record& record : records) co_await take(std::move(record));
-  }
-}
-
-// First etcd notes the verdict and what was put back, so that no copy can forget them unseen.
-Task<> strike_off(Leader& leader, UnheardCopy copy, bool is_salvaged) {
+// First etcd notes the verdict and what was put back, so that no copy can forget them unseen. What the copy
+// has not given then becomes strays.
+Task<> strike_off(Leader& leader, UnheardCopy copy) {
   co_await leader.note_served(co_await leader.tick());
   co_await leader.update_placement([&](Placement& placement) {
-    const auto listed = std::ranges::find_if(placement.unheard, [&](const UnheardCopy& each) {
-      return each.epoch == copy.epoch && each.holder.node == copy.holder.node;
-    });
-    if (listed == placement.unheard.end()) return false;
-    listed->is_heard = true;
-    if (is_salvaged || !has_open_gap(leader.head())) placement.unheard.erase(listed);
-    return true;
+    return std::erase_if(placement.unheard, [&](const UnheardCopy& each) {
+             return each.epoch == copy.epoch && each.holder.node == copy.holder.node;
+           }) > 0;
   });
 }
 
-bool has_open_gap(const GroupState& state) { return !state.gaps.empty() && !state.gaps.back().to; }
+}  // namespace
 
 bool may_lack_writes(const GroupState& state) {
   return std::ranges::any_of(state.volumes, [](const auto& entry) { return may_lack_writes(entry.second); });
@@ -309,7 +298,6 @@ Task<> hear_late_copies(LogContext& context, Leader& leader, WriteAdmission& adm
   std::set<Epoch> unfinished;  // More of their records may yet come back.
   for (const UnheardCopy& copy : unheard) {
     if (!may_lack_writes(leader.head())) co_return;
-    if (copy.is_heard) continue;
     Hearing hearing(context, leader, admission, copy);
     const Hearing::Outcome outcome = co_await hearing.hold();
     if (!outcome.has_said_all || outcome.has_given_any) unfinished.insert(copy.epoch);
@@ -319,10 +307,7 @@ Task<> hear_late_copies(LogContext& context, Leader& leader, WriteAdmission& adm
   for (const UnheardCopy& copy : with_holes) {
     if (!unfinished.contains(copy.epoch)) co_await strike_off(leader, copy);
   }
-  const auto is_proven = [&] {
-    return awaits_copies(leader.head()) &&
-           std::ranges::all_of(leader.placement().unheard, &UnheardCopy::is_heard);
-  };
+  const auto is_proven = [&] { return awaits_copies(leader.head()) && leader.placement().unheard.empty(); };
   if (!is_proven()) co_return;
   co_await leader.amend([&](GroupState& state) {
     if (!is_proven()) return false;

@@ -21,6 +21,7 @@ struct Route {
   Semaphore downloads{32};
   std::set<PackId> busy;
   Signal freed;
+  std::set<GroupId> groups;  // Those whose history the target has. An audit finds them all.
 };
 
 struct StoredPack {

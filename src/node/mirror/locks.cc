@@ -8,6 +8,7 @@
 #include "stored/catalogue/catalogue.h"
 #include "stored/catalogue/kept_catalogues.h"
 #include "stored/catalogue/layout.h"
+#include "stored/format/strays.h"
 
 namespace varve::mirror {
 namespace {
@@ -93,6 +94,8 @@ Task<> Locks::renew() {
   const Timestamp expired = pass.began - claim_.note().delete_after;
   pass.is_garbage = [&](const OwnKey& own, std::string_view key) {
     if (own.id != PackId{}) return is_garbage(own);
+    if (const auto strays = StrayName::parse(key))
+      return knows_needs() && !route_.groups.contains(strays->group);
     if (own.kind != OwnKey::Kind::kCatalogue) return false;
     if (const auto since = kept_since(key)) return *since <= expired;
     const auto series = newest.find(key.substr(0, key.rfind('/') + 1));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/mirror/scrub.h"
+#include "node/mirror/strays.h"
 #include "node/mirror/sweep.h"
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/kept_catalogues.h"
@@ -17,6 +18,7 @@ constexpr int kAuditsInDelay = 3;
 constexpr Duration kLongestAuditPeriod = 24h;
 constexpr Duration kAuditRetry = 1h;
 constexpr Duration kLongestRest = 5min;
+constexpr Duration kLookForStraysEvery = 1min;
 
 class ReadOnly : public ReadingStore {
  public:
@@ -128,6 +130,7 @@ Task<> Service::catch_up() {
   const auto follow_all = [this]() -> Task<> {
     co_await find_groups();
     co_await for_each_group(std::bind_front(&Service::step, this));
+    co_await noting(strays_trouble_, "copying strays", copy_strays(route_, claim_));
     co_await noting(audit_trouble_, "the audit", audit_if_due());
   };
   co_await finally(follow_all(), noting(lock_trouble_, "renewing locks", renew_locks_if_due()));
@@ -140,6 +143,13 @@ Task<> Service::run() {
   locking.spawn([this]() -> Task<> {
     for (;; co_await sleep_for(locks_.pause_between_looks()))
       co_await noting(lock_trouble_, "renewing locks", renew_locks_if_due());
+  });
+  Scope copying;
+  copying.spawn([this]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kLookForStraysEvery);
+      co_await noting(strays_trouble_, "copying strays", copy_strays(route_, claim_));
+    }
   });
   for (;; co_await sleep_for(options_.every)) {
     co_await noting(trouble_, "the mirror", find_groups());
@@ -169,7 +179,7 @@ Task<> Service::noting(std::optional<Error>& trouble, std::string what, Task<> w
 
 Status Service::status() const {
   Status status{{}, trouble_ ? trouble_ : audit_trouble_, route_.copied_bytes, deleted_objects_};
-  if (!status.trouble) status.trouble = lock_trouble_;
+  if (!status.trouble) status.trouble = lock_trouble_ ? lock_trouble_ : strays_trouble_;
   for (const auto& [name, group] : groups_) {
     if (group.has_history() || group.trouble || !group.current_as_of)
       status.groups[name] = static_cast<const GroupStatus&>(group);
@@ -222,6 +232,7 @@ Task<> Service::load(const std::string& name, Group& group) {
     co_await publish_skipping(route_.to, series, 0, group.held->sequence, found->content);
   }
   group.is_loaded = true;
+  if (group.has_history()) route_.groups.insert(group.held->group.id);
 }
 
 Task<Catalogue> Service::look(const std::string& name, Group& group) {
@@ -296,6 +307,8 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   co_await publish_skipping(route_.to, catalogue_series(route_.to, name), held.sequence, next.sequence,
                             encode(next));
   group.is_loaded = true;
+  route_.groups.erase(held.group.id);
+  if (!next.deleted) route_.groups.insert(next.group.id);
   group.held = std::move(next);
   group.kept_until.reset();
   co_return true;
@@ -413,6 +426,8 @@ Task<> Service::audit() {
     const uint64_t deleted = co_await sweep(route_, claim_, claim_.note().delete_after, timelines);
     deleted_objects_ += deleted;
   });
+  const uint64_t strays = co_await delete_strays(route_, claim_);
+  deleted_objects_ += strays;
   co_await claim_.prune_notes();
   const auto alone = co_await enrolling_.acquire();
   roster_.reset();  // So that it is stored again if it is lost.

@@ -92,6 +92,7 @@ class Service {
   std::optional<Error> trouble_;
   std::optional<Error> audit_trouble_;
   std::optional<Error> lock_trouble_;
+  std::optional<Error> strays_trouble_;
   std::set<PackId>
       unproven_;  // Partial or damaged packs that an audit has met, until one has read the points back.
   uint64_t deleted_objects_ = 0;

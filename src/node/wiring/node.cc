@@ -11,6 +11,7 @@
 #include "node/admin/upgrade_steps.h"
 #include "node/catalogue/catalogue_service.h"
 #include "node/catalogue/ownership.h"
+#include "node/catalogue/stray_list.h"
 #include "node/collect/burial.h"
 #include "node/collect/damage.h"
 #include "node/collect/roll_call.h"
@@ -79,6 +80,7 @@ class WiredNode : public Node {
         upgrade_(kv_, parts.self.release, server_) {
     logs_->watch_store(store_watch_);
     serve_burials(kv_, parts.bucket, server_);
+    serve_strays(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
     history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
     credentials_.has_adopted = [this]() -> Task<bool> { co_return (co_await load_owner(kv_)).value.era > 0; };

@@ -1,7 +1,7 @@
 // A cluster that has lost etcd, and not its journals, adopts its own bucket.
 #include "node/log/placement.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
+#include "world/rescued.h"
 
 namespace varve::rig {
 namespace {
@@ -204,20 +204,25 @@ TEST(InheritedTail, ThatNoGroupCanTakeKeepsNoNodeFromBeingDrained) {
   });
 }
 
-// No node that holds the write has started since etcd was lost, and the trigger is that nothing names them.
-TEST(KnownIssue, AdoptionDropsWhatUnknownNodesHold) {
-  expect_known_issue("is adopted without", [](bool has_trigger) {
-    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
-      co_await write_unshipped(old, store);
-      const std::set<std::string> holders = co_await holders_of_g(old);
-      Site site(world, store);
-      co_await take_journals(old, site, holders);
-      store.faults().down = false;
-      AdoptRequest request;
-      if (!has_trigger) request.nodes = {"n1:1", "n2:1", "n3:1"};
-      EXPECT_TRUE(co_await failure_of(await_job(site.admin, request, kPatience)))
-          << "the group is adopted without its last write";
-    });
+// No node that holds the write has started since etcd was lost, and nothing names them.
+TEST(InheritedTail, OfNodesThatReturnAfterTheAdoptionIsRescued) {
+  simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    const KnownPoint point = co_await write_unshipped(old, store);
+    const std::set<std::string> holders = co_await holders_of_g(old);
+    Site site(world, store);
+    co_await take_journals(old, site, holders);
+    site.machines.try_emplace("n4", world, "n4");
+    site.start("n4");
+    store.faults().down = false;
+    co_await sleep_for(5s);
+    co_await await_job(site.admin, AdoptRequest{}, kPatience);
+    co_await sleep_for(1min);
+    for (const std::string& name : holders) site.start(name);
+    co_await sleep_for(1min);
+    const auto direct = store.attach("reader");
+    Archive archive({*direct, site.key}, 8 * kMiB);
+    Source source(archive, "g");
+    EXPECT_TRUE((co_await sim::lay_rescued_over(noise(kVolumeSize, 1), source)).image == point.image);
   });
 }
 

@@ -1,6 +1,7 @@
 // `varve adopt` on the cluster's own bucket, once that has lost its label.
 #include "estate.h"
 #include "node/collect/jobs.h"
+#include "world/rescued.h"
 
 namespace varve::splitter {
 namespace {
@@ -60,6 +61,25 @@ TEST(StartOver, ARunningHostIsCopiedAgainAndOldMomentsAreRefused) {
           policy, 1);
     }
   }
+}
+
+TEST(StartOver, KeepsTheUnshippedWritesForARescue) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await live_a_while(estate, host);
+    const std::string standby(host.primary->content().text());
+    estate.store.objects().clear();
+    co_await sleep_for(40s);
+    co_await host.scribble(10);
+    const Timestamp moment = co_await Estate::moment();
+    const Bytes saved = host.primary->content();
+    co_await host.scribble(10);
+    co_await adopt(estate);
+    co_await expect_sound(estate, host);
+    Archive archive({*estate.admin_store, {}}, 8 * kMiB);
+    Source source(archive, "g", &estate.admin);
+    EXPECT_TRUE((co_await sim::lay_rescued_over(standby, source, "v", moment)).image == saved.text());
+  });
 }
 
 TEST(StartOver, NeverRollsTheEmptyHistoryOverAPrimary) {

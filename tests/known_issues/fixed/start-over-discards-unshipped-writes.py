@@ -2,7 +2,7 @@
 though a standby has all that came before them. Here the journals even have every byte of a moment, which
 no bookmark names.
 
-Right: that moment restores. CONTROL=1 leaves the bucket alone.
+Right: a rescue gives that moment's bytes.
 """
 
 import os
@@ -23,14 +23,12 @@ def scenario():
         lab.write("h", "g/v", 0, saved := os.urandom(MiB))
         moment = datetime.now(UTC).isoformat()
         lab.write("h", "g/v", 0, os.urandom(MiB))
-        if os.environ.get("CONTROL"):
-            lab.start("store")
-        else:
-            shutil.rmtree(lab.home / "data/store/objects/varve")
-            lab.start("store")
-            while "bucket-emptied" not in lab.varve("status", "--json", check=False).stdout:
-                time.sleep(0.5)
-            lab.varve("adopt", "--yes")
+        shutil.rmtree(lab.home / "data/store/objects/varve")
+        lab.start("store")
+        while "bucket-emptied" not in lab.varve("status", "--json", check=False).stdout:
+            time.sleep(0.5)
+        lab.varve("adopt", "--yes")
         lab.varve("wait", "g", "--protected", "--shipped", "--timeout", "120s")
-        code, images = lab.restore(f"g@{moment}")
-        return images != {"v": saved}, f"a moment of unshipped, saved writes exits with {code}"
+        ways = ([], ["--from-store", lab.kit])
+        right = [lab.rescue("g", "v", bytes(MiB), "--until", moment, *way) == saved for way in ways]
+        return not all(right), f"{sum(right)} of 2 rescues have the unshipped, saved writes"

@@ -1,7 +1,7 @@
 """A clone's write is acknowledged as saved while its first copy runs, and its host is then lost. The clone
 has no point, so the write cannot be had, though the source's point is pinned and the log has the write.
 
-Right: `latest` is the source's point with that write. CONTROL=1 loses the host after the copy.
+Right: a rescue gives that write, and over the source's point it makes the clone's disk.
 """
 
 import os
@@ -23,11 +23,9 @@ def scenario():
         splitter = lab.protect("new", "--from", "test=shop@good", "--fill", f"test/data={lab.dir}/new.img")
         content[:4096] = os.urandom(4096)
         lab.write("new", "test/data", 0, content[:4096])
-        if os.environ.get("CONTROL"):
-            lab.lab("store", "--store-bandwidth", "400MB/s")
-            lab.varve("wait", "test", "--filled", "--protected", "--timeout", "4m")
         splitter.kill()
         splitter.wait()
         lab.lab("store", "--store-bandwidth", "400MB/s")
-        code, images = lab.restore("test@latest")
-        return images != {"data": content}, f"the clone's latest exits with {code}"
+        assert lab.restore("test@latest")[0] != 0, "the copy has ended"
+        rescued = lab.rescue("test", "data", lab.restore("shop@good")[1]["data"])
+        return rescued != content, "the rescue " + ("has" if rescued == content else "lacks") + " the write"

@@ -2,9 +2,10 @@
 sound journals have them. That takes a pinned bookmark which needs no byte of the lost write, since the next
 one replaced it.
 
-Right: only the moments that need the lost write are refused. CONTROL=1 damages one copy.
+Right: the bookmark is in a gap, but a rescue gives the writes up to it, and those after it.
 """
 
+import json
 import os
 import pathlib
 import time
@@ -32,13 +33,19 @@ def scenario():
         for number, content in enumerate(writes):
             lab.write("h", "g/v", 0, content)
             if number == 10:
-                lab.varve("bookmark", "create", "g", "kept", "--pin")
+                kept = json.loads(lab.varve("bookmark", "create", "g", "kept", "--pin", "--json").stdout)
         lab.varve("group", "move", "g", third, other)
         time.sleep(6)
-        for node in [other] if os.environ.get("CONTROL") else [one, other]:
+        for node in (one, other):
             rot(lab, node, writes[5])
         lab.varve("group", "move", "g", other, third)  # So small a backlog is still in its leader's memory.
         lab.lab("store", "--store-errors", "0")
         lab.varve("wait", "g", "--protected", "--shipped", "--timeout", "120s")
-        code, images = lab.restore("g@kept")
-        return code != 0 or images["v"][:4096] != writes[10], f"the pinned bookmark exits with {code}"
+        deadline = time.monotonic() + 120
+        while '"strays"' not in lab.varve("status", "--json", check=False).stdout:
+            if time.monotonic() > deadline:
+                return True, "no strays are stored"
+            time.sleep(0.5)
+        asked = {("--until", kept["time"]): writes[10], (): writes[-1]}
+        right = [lab.rescue("g", "v", bytes(4096), *words) == last for words, last in asked.items()]
+        return not all(right), f"{sum(right)} of 2 rescues have their last write"

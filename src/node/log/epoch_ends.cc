@@ -1,0 +1,54 @@
+#include "node/log/epoch_ends.h"
+
+namespace varve {
+namespace {
+
+// A node that has missed more epochs may store strays that history has.
+constexpr size_t kEndsKept = 32;
+
+}  // namespace
+
+void note_end(Placement& next, const Placement& old, EpochEnd end, Position released) {
+  std::map<Epoch, EpochEnd>& ends = next.ends;
+  for (const UnheardCopy& copy : old.unheard) ends.try_emplace(copy.epoch, EpochEnd{copy.released});
+  if (old.open.epoch == Epoch{}) {
+    for (const LogSpan& inherited : old.closed) ends[inherited.epoch] = {released, inherited.end()};
+  } else {
+    ends[old.open.epoch] = end;
+  }
+  for (auto& [epoch, earlier] : ends) {
+    earlier.shared = std::min(earlier.shared, end.last.position);
+    if (earlier.last.position > end.last.position) earlier.last = end.last;
+  }
+  for (auto oldest = ends.begin(); oldest != ends.end() && ends.size() > kEndsKept;) {
+    const bool is_in_use = std::ranges::count(next.closed, oldest->first, &LogSpan::epoch) > 0 ||
+                           std::ranges::count(next.unheard, oldest->first, &UnheardCopy::epoch) > 0;
+    oldest = is_in_use ? std::next(oldest) : ends.erase(oldest);
+  }
+}
+
+std::optional<EpochEnd> find_end(const Placement& placement, Epoch epoch) {
+  const std::map<Epoch, EpochEnd>& ends = placement.ends;
+  if (const auto found = ends.find(epoch); found != ends.end()) return found->second;
+  // Releases up to 0.5.0 noted no ends, and had given up whatever their spans lacked.
+  const bool is_from_before = epoch > last_epoch({.era = placement.era}) && ends.size() < kEndsKept &&
+                              epoch < (ends.empty() ? placement.open.epoch : ends.begin()->first);
+  if (!is_from_before) return std::nullopt;
+  EpochEnd end{kEveryPosition};
+  for (const LogSpan& span : placement.closed) {
+    if (span.epoch == epoch) end = {span.last, span.end()};
+  }
+  return end;
+}
+
+TrimRequest make_trim(GroupId group, const Placement& placement, Position released, const NodeName& node) {
+  TrimRequest trim{group, released, {{placement.open.epoch, released}}};
+  for (const auto& [epoch, end] : placement.ends) trim.through[epoch] = std::min(end.shared, released);
+  // One shared record stays, to show how far the stream had come.
+  for (const Epoch epoch : placement.unheard_epochs(node)) {
+    if (Position& through = trim.through[epoch]; through != Position{}) through = through - 1;
+  }
+  return trim;
+}
+
+}  // namespace varve

@@ -1,0 +1,20 @@
+// Which of a journal's records the log has taken. Only those may be dropped unread: see leftovers.h.
+#pragma once
+
+#include "node/log/peer_messages.h"
+
+namespace varve {
+
+constexpr Position kEveryPosition{UINT64_MAX / 2};
+
+// For the placement that follows `old`, once it has its spans. A log that has lost records may cut earlier
+// epochs short too.
+void note_end(Placement& next, const Placement& old, EpochEnd end, Position released);
+
+// Nothing if the placement never knew that epoch, or has forgotten it.
+std::optional<EpochEnd> find_end(const Placement& placement, Epoch epoch);
+
+// What `node` may drop. The placement must be no older than the release.
+TrimRequest make_trim(GroupId group, const Placement& placement, Position released, const NodeName& node);
+
+}  // namespace varve
