@@ -38,3 +38,13 @@ An object that is both unlisted and hidden cannot be locked, since nothing gives
 Keys that evolve and are erased, so that a stolen one cannot sign for the past, were weighed. They would stop a thief who has only a running node's memory. But a node must return on an empty disk, and after the loss of etcd, from its config alone, so whoever has that config has a key for any time.
 
 **An object that is unlisted and hidden.** S3 locks a version only by its id, or as the one that its key shows. A listing gives ids, and this store leaves the key out. A read gives the marker's. Varve could keep each id from its upload, but the reader after an attack has only the bucket, and would find neither that record nor the version. Nothing is lost in silence: the pass fails, `status` says so, and it names the object to delete, after which the store lists the key again.
+
+## Checked by a model reader
+
+**It holds in part.** A thief who has a node's config or the kit, and the store's dates, can make the very bucket that an honest site makes. No reader of that bucket alone can tell, so that is now a limit. Two things are not covered.
+
+**A thief with less.** The row spoke of the encryption key, which [operators receive](../../docs/security.md) in order to restore. With that and keys to the store, a thief can forge a catalogue of the true cluster, and needs no adoption.
+If catalogues were signed with a key that only nodes have, such a thief could only pose as an adopter. The reader could then name each owner, and let the operator choose the last that is theirs. The proof's first history has the operator's own adoption, so they know the answer.
+
+**An object that is unlisted and hidden.** The row says that it cannot be locked, and locking is done by the living cluster, not by the reader after an attack. That cluster got each version's id when it stored it. It could keep those, and renew the locks by id.
+The version would then still be there when someone deletes the stray object, and the store lists it again.

@@ -1,6 +1,6 @@
 # A dead host holds a newcomer's `latest` back
 
-**Found by** a model, by reading its own [fix](one-dead-host-refuses-the-whole-group.md). **State:** [a limit](#a-second-models-check) while the host is silent, and otherwise open.
+**Found by** a model, by reading its own [fix](one-dead-host-refuses-the-whole-group.md). **State:** a [limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -54,3 +54,14 @@ What is left is a host that *reboots* after a crash, and returns without a volum
 | 2 | It is cut off and bypassed, and acknowledges a write to `b` alone. Its first disk goes back to a snapshot from before the bypass, and it boots without `b` | No point has a later write to `a` without that one |
 
 Only the disk of `b` differs, and nobody can read it. So the group's moments wait until it is back or given up, and `--volume` gives `a` meanwhile.
+
+## Checked by a model reader
+
+**It holds, and is now a limit.** In both histories the cluster hears the same silence, and the host returns with the same state directory and the same `a`. Serving the later moments tears the group in the second.
+
+| Tried | Why it fails |
+| --- | --- |
+| Note a bypass on every volume's disk before the first lone write | Those that return have gone back, and the one that has not is missing |
+| Let a bypass begin only once a node has heard of it | It exists for when none can be reached |
+| Leave `b` out of the group's later moments | They would pass for the group's. `--volume` gives them under their true name |
+| Refuse the start without `b` | It stops an application, and frees no moment |

@@ -48,3 +48,12 @@ B, C and the other nodes are byte for byte alike in both. Writing the change to 
 So the change is on no disk, and no design brings it back. All that is left to choose is whether to go on, alike in both histories. The first is only a power cut and one dead machine. Varve stops in both, says that the missing member may have the last changes, and goes on only when the operator states that no disk was put back. Refusing for good would lead to [losing etcd](../../docs/operate.md#losing-etcd), which lacks the same change, and all pins and revocations besides.
 
 A node that has seen the change, but is still down, is the same: nobody can tell it from one that is gone. When it returns, it stops the cluster. A node that saw the change in its last second has no mark of it. Noting each change before using it would make that second shorter, but not help in the histories above.
+
+## Checked by a model reader
+
+**It holds in part.** If the store was down or the change had only just been made, and no disk that returns has seen it, the two histories are equal. That part is now a limit. A node that is still down counts as gone.
+
+It does not cover a working store, which the case has. Take a design in which each node copies its mark to the bucket after it commits, and a node reads those marks before it uses an etcd that was started on an operator's word.
+No failover waits for the store, and the bucket then parts the two histories. If the store is down at that start, the node checks when it is back, as it does when a late node returns.
+
+Nor does it cover a node that used the change in its last second. Noting a revision before using it would mend that, as the proof grants. The row keeps those two.

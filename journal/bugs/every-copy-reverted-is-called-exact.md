@@ -55,3 +55,11 @@ and a host's death beside a stall is an ordinary fault, so they must be served. 
 
 `GoneBack.AfterEveryCopyHasStoodStillNothingIsExactUntilTheSplitterVouches`, `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill`, `GoneBack.AReaderIsToldOfAStandstillThatOnlyAnotherNodeShows`,
 `StoreClock.ShowsThatEveryNodeHasStoodStillThoughNoHostIsHeard`, and `tests/known_issues/fixed/every-copy-reverted-is-called-exact.py`.
+
+## Checked by a model reader
+
+**It holds if no machine that is left has heard from the copies since their snapshot.** The twin is then a stall beside a host's death, with at most one more clock that steps. Its moments are sound.
+Where the bars lie only chooses between refusing that twin and serving this, so no value of them mends anything. That is now a limit.
+
+**It does not hold if another machine has heard from them in the lost time.** Nodes read each other every second, so after a revert of under 2 s one that has no copy may remember an answer that its sender has forgotten. After a stall none does, so the memories are not the same.
+A design that mends it: each node counts its answers, its peers send back the highest count that they have had, and a count from its own future casts the doubt. `NodeHealth` has a clock, and no such count. The row keeps that part.

@@ -1,6 +1,6 @@
 # An exact time can hold later writes
 
-**Found by** a model tester, in [the design](../../docs/design/time.md#precision), which promises less than the README. **State:** open.
+**Found by** a model tester, in [the design](../../docs/design/time.md#precision), which promises less than the README. **State:** the stated precision, which is [a limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -26,3 +26,10 @@ So no design places a write more sharply than messages travel, and a stall that 
 
 Labelling by a copy's receipt would only move the case to that copy's clock. What a design can do is keep the error under the write's own flight, which is the stated precision. A copy's allowance goes by the write before, so after a quick failover the error could exceed that,
 and those times were refused. The next leader now [waits instead](../evidence-against-labels.md).
+
+## Checked by a model reader
+
+**It holds as a bound on precision, and is now a limit.** An error of less than a message's trip changes no reading, so every design has one, and a stall widens it.
+
+The unit test's own case is not beyond every design. Its label is 19 ms early while trips take 1 ms, and a design that took the later of the leader's label and the copy's receipt would be right in it and in its twin. That design is wrong in turn if the copy is paused too.
+The error is less than that write's own flight, which is [the precision that is promised](../../docs/design/time.md#precision). So it is listed as by design.

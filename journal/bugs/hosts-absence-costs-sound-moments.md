@@ -33,3 +33,8 @@ After a crash of its machine it cannot. The running splitter may have been cut o
 ## Test
 
 `tests/unit/splitter/host_away_test.cc`. The simulator's judge asks for the same.
+
+## Checked by a model reader
+
+**"The downtime of an only host" holds.** A power cut, and a bypass that a snapshot from the moment of the cut has undone, leave the same disks and the same silence. What tells a kill from those is the kernel's memory, which a reboot takes.
+Only the time until the host's last promise runs out can be proved, and that is served. This is the limit of a silent host that returns after a reboot, so nothing is added.

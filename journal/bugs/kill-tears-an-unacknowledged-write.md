@@ -61,3 +61,11 @@ The checker should weigh that this rests on the manual's promise about other pro
 ## Tests
 
 `DurableEditor.AKillLeavesNoWriteInPart`, with writes of 1 and 9 MiB, and `tests/known_issues/fixed/kill-tears-an-unacknowledged-write.py`, with 32 MiB. The case of the same name in `wrong/` has its primary on tmpfs, and is expected to fail.
+
+## Checked by a model reader
+
+**It holds for a power cut, and for a kill of every process of the service.** The primary then has a part of the write, and the three histories of the table are equal. A start that finishes or undoes the write breaks the manual's promise in one of them,
+and a point that differs from the disk is no moment of it. No saved write is touched, and a disk without Varve does the same. That is now a limit.
+
+**It does not hold when only the splitter dies,** by a crash, a signal or the kernel's lack of memory, which is the case that is shown. The proof grants that a helper process would outlive it.
+A helper that is handed each such write or zeroing whole, and holds the primary's lock until it has made it, leaves nothing torn and overwrites nobody. The row keeps that part.

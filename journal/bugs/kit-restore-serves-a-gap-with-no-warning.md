@@ -1,6 +1,6 @@
 # The kit serves a moment inside a gap
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** a [limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -41,3 +41,16 @@ The two runs above leave the same bucket, so a reader with the kit serves the bo
 Refusing would not end the kind either. Let the splitter run, and let another machine write its shared disk. Nothing on the host hears of that until a comparison reads the range. A bookmark is shipped, the store goes down, the comparison finds the write, and the site is lost. That bucket equals the one of a run in which nobody wrote, with a splitter that was watching all along. To refuse it, the kit would have to refuse every moment after the last whole comparison that was shipped, which in every disaster is the very moment that is wanted.
 
 What is served in either case is exactly the saved writes before that moment. It lacks only bytes that never passed through Varve, and the only record of those was lost with the site.
+
+## Checked by a model reader
+
+**It holds, and is now a limit.** Nothing reaches the bucket after the gap is found, so the reader must answer alike in both runs. The earlier check left it the choice of refusing both. That refuses a shipped bookmark with every saved write in a run whose only fault is the loss of the site,
+which promise 2 forbids. The second pair of runs shows that it would have to be done to the newest moments of every disaster.
+
+| Tried | Why it fails |
+| --- | --- |
+| Warn on every moment that no later check has borne out | It is given in both runs, and on nearly every `latest`, so it tells nothing |
+| Hold the host's writes until the gap has been shipped | The bucket is the same, and an outage of the store would stop an application |
+| Tell a standby or a mirror directly | They need not exist, and the link to them may be the one that is down |
+
+The limit is only that the news dies with the site. Whether a moment should have been called exact in the first place is for the bugs that take such moments back, such as [a failed check](failed-check-takes-back-exact-moments.md).

@@ -36,3 +36,13 @@ A base that rots between two verdicts, or that finds no turn: 32 are verified at
 A write that is stored as a difference, or as a match, has its base in one copy, in the store. That is what deduplication is. Take any design, and its last read of that base before the journals release the write. In one history the base rots just after that read, and in the other never. Every answer is the same in both, so both release the write, and in the first no copy of it is left.
 
 Reading more often only moves that last read. It does not move the harm, since a base that rots a minute after the release spoils the same write. Even verifying every base for every commit spares only the writes that come between the rot and its discovery, and all earlier ones on that base are lost alike. So this is the limit "The store destroys an object that no node still has". The six hours say how soon it is found, and only a second copy, such as a mirror, outlasts it.
+
+## Checked by a model reader
+
+**The proof is true of another case, so the row stays.** A base that rots after a design's last read is the limit "The store destroys an object", and nothing need be added there.
+
+In the row the base rots first, and the write comes up to six hours later. The store then shows the rot to whoever asks, a node has the base in its cache, and two journals have the write. So the histories can be told apart while every byte is still there.
+That earlier writes on the same base are lost anyway does not excuse the later ones: each is reported as shipped, and was never restorable.
+
+A design that mends it: release a write from the journals only once each of its bases has been verified after that write was saved. One verdict serves all the commits before it, so a pass every few minutes would do, and a rotten base has those commits made again.
+Where the store cannot verify in place, it reads the ranges that were used. That costs requests and room in the journals, which is a price and no proof.

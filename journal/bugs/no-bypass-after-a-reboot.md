@@ -41,3 +41,10 @@ A group that was declared to have one host for good would escape, since it has n
 ## Nor after a restart
 
 The proof holds for a splitter that restarts without a reboot too. Its machine may have [failed over meanwhile](bypass-after-a-state-directory-went-back-tears-a-group.md#what-that-left), and its state directory gone back with its whole file system. That leaves the same memory, disks and messages as a crash.
+
+## Checked by a model reader
+
+**"Nor after a restart" holds only if no process of the service outlives the splitter.** A splitter that has only stalled may be bypassed, since the right is in its memory. A small parent process could hold that right and the locks, and hand them to the splitter that it starts again.
+To the cluster and to every disk that is a stall, so it is as safe.
+
+So after a reboot this is beyond any design, and after a crash of the splitter alone it is a choice. The limits now list the first as the one, and the second as by design.

@@ -58,3 +58,9 @@ This covers two nodes that answer, beside a store that gives no date. In one his
 All readings and messages are the same. The labels are late in the first and right in the second, so refusing is the only answer that is never wrong. The refusal is lifted if the third node returns and shows the second.
 
 It does not cover a store that gives dates. That decides from 2 s on. The turn of its second could decide smaller disputes too. That was not built: a store whose clock is off by as little as the pause would turn a needless refusal into a wrong answer.
+
+## Checked by a model reader
+
+**It holds for what it claims, and the row stays.** With two nodes and no date, a leap of the leader's machine and its host equals their stall beside a paused second node. That is now a limit.
+
+It does not cover a store that gives dates, or a leader that ran throughout. One that wakes often enough knows that it has not leapt, so the other node has stood still, as in `KnownIssue.PausedNodeBesideOneOtherCostsRightTimes`. Nor does it treat the rest of the row.

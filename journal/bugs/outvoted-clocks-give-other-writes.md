@@ -1,6 +1,6 @@
 # Outvoted clocks give other writes
 
-**Found by** a model tester. **State:** fixed in part.
+**Found by** a model tester. **State:** a [limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -30,3 +30,11 @@ The second is one wrong clock, which must cost no time (`StoreClock.ClearsATimeT
 ## Test
 
 `StoreClock.DoesNotOutvoteSeveralHosts`, `StoreClock.DoesNotOutvoteHostsThatWriteToDifferentLeaders`, and `tests/known_issues/fixed/several-hosts-clocks-are-outvoted.py`. `tests/known_issues/wrong/outvoted-clocks-give-other-writes.py` has one host, and is expected to fail.
+
+## Checked by a model reader
+
+**It holds, and is now a limit.** The second history is the first, shifted by 5 s, and has one wrong clock, which the fault model says is survived. Refusing both would cost every cluster with one host its times whenever that host's clock is off.
+The clock of the machine that restores adds nothing: it may be that host, or share either time server.
+
+The same shift covers hosts that are outvoted by other hosts, and several that lead by under 500 ms. There the twin is a wrong time server of the hosts', and the bar only chooses which twin loses.
+Machines that share one host's credentials count as one, and the manual says to give each its own. The limit names these too.

@@ -160,3 +160,16 @@ Two cases are left. In both, the host is paused with the nodes, their machines l
 Take the history with no pause, in which the host sends the same writes at their labels, and the outage is longer by the pause. Every disk and every clock is the same afterwards, and the other nodes saw silence for as long. That is an ordinary power cut, whose times must be served.
 
 This holds for any design that stores a write before a machine outside the pause has answered. One that waits for such an answer closes the case for that set of machines, at a message for every write, and has the same case with that machine paused too.
+
+## Checked by a model reader
+
+**It is no proof for all designs, as it says itself, so the row stays for these two cases.** The short pause is [the stated precision](exact-time-can-hold-later-writes.md#checked-by-a-model-reader).
+
+| Paused | A design that mends it, and refuses no time of a power cut |
+| --- | --- |
+| The leader | It stores a write only once a copy's clock has confirmed the label |
+| Every copy | A write is acknowledged only once most nodes' clocks have confirmed its label |
+
+Those cost a message for each write. They do not have the same case again: with most nodes paused beside the host, it is the limit of most clocks that are wrong.
+
+Both cases were refused before, together with every power cut, and are now served with a wrong time. No test shows them: the ones that are cited leave the paused clocks behind at the boot.

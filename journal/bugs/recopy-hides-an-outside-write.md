@@ -124,3 +124,12 @@ A restore that had the unseen write would break that promise, and so would refus
 Everything that Varve can read, then or later, is the same in both. So a warning covers both, which is every moment of every volume, or neither.
 
 Where the application, and not the writer, takes the bytes away, a read before each write would find them, as [the check above](#a-second-models-check-of-the-unseen-writer) says. That would narrow a courtesy, at the price of a read on every write. It would change no restored byte, and leave this limit as it is.
+
+## Checked by a model reader
+
+**It is no wrong answer, and is now listed as by design. It is not beyond every design.**
+
+The first part holds. A restore is to have exactly the saved writes, and these moments have. We looked for a moment that lacks a saved write or has a later one for this cause, and found none: the other program's bytes enter history only by a copy, inside a gap.
+The manual already says that Varve does not intercept writes to a disk, and that a comparison finds only what still differs. The fault model claimed more, and now says the same.
+
+The second part holds only for a write that its author undoes. Where the application overwrites it, a read before each write would give the warning, as both earlier checks found. So the entry is not among those that no design could mend.

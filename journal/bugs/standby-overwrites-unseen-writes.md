@@ -45,3 +45,15 @@ Zeros over a part that the copy has written are fetched again when it goes on. O
 ## Test
 
 The tests of `StandbySafety` that name another machine, for what is fixed. `KnownIssue.StandbyOverwritesUnseenWrites` shows the zeros.
+
+## Checked by a model reader
+
+**It holds in part.** Zeros over zeros leave no trace. Nor does a write just before the standby's own, on a device that cannot be reserved. Both are now a limit.
+
+Two steps fail.
+
+- **A persistent reservation needs no agreement.** With one for exclusive writing, which Linux offers by `IOC_PR_RESERVE`, the device itself refuses other machines' writes. SCSI also has a compare-and-write, by `SG_IO`. Disks that machines share are mostly SCSI or NVMe.
+  The other machine would then get an error, and lose no acknowledged write. Its failover would have to release the standby first, which the manual asks anyway.
+- **Zeros over a part that was copied** are another program's data, and are told by a durable note of how far the copy has got. A crash leaves only the last batch in doubt, and not the whole device.
+
+The row keeps those two. The unit test writes zeros over zeros, so it shows the limit, and the row has none.

@@ -44,3 +44,12 @@ A host that ran on could tell the size of the step, and so widen the refusal by 
 ## Test
 
 `Log.TimesAreRefusedFromAStepAndNotFromWhenItIsNoticed`, and `tests/known_issues/fixed/times-just-after-a-step-back-give-earlier-writes.py`. `Log.ATimeHasNoVerdictWhileAStepIsUnnoticed`. `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` is expected to fail.
+
+## Checked by a model reader
+
+**It holds if no machine ran through the step.** That is the limit of most clocks that are wrong with every outside one, and is merged into it.
+
+**It does not hold if one did.** Varve's rule is to refuse the times that the clocks show twice, whichever side was right, and it does so when a running leader sees the step. The proof's objection, that this refuses sound times too, is an objection to that rule.
+A host that ran on knows when and how far its clock stepped, and the unit test has such a host. So does a node's machine that was not rebooted, if the node keeps its monotonic clock and its boot beside its last label. So does the next leader that takes over late, which the proof does not treat.
+
+A design that mends it: each of them remembers its steps, and tells a new leader, which refuses from the earliest. The row keeps those cases.
