@@ -622,23 +622,23 @@ second_check's excuse 12, plant.py, and a full comparison with its original. The
 
 ## Changes for 0.6.0
 
-| Change | Why | Verdict |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Not yet checked |
-| R2: the promise checker no longer gives comparisons 600 s before a wait for shipping | They now go in bulk. The limits are again 120 and 180 s for both, in every run. Stricter | Not yet checked |
-| A test of the etcd client that pauses a member waits until it has stopped | Its threads went on answering for a moment, so `GoesOnWithoutAnyOneMember` sent a change to a leader that was about to freeze. No assertion changed | Not yet checked |
-| R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Not yet checked |
-| A short run fails on any count of wrong or lost data, gaps or failed writes | It looked only for the words `wrong restores`, so wrong images passed in `moves`, `failover` and `night`, and lost writes in `restarts`, `many_volumes` and `lag`. Stricter | Not yet checked |
-| `bench.burst` with one node reports a miss if another node led a group | It raised. That spoils a figure, and no data. Its short run accepts more than before | Not yet checked |
-| `test_history_outlives_a_thief...` demands that a deleted group's pack stays until its own lock's date | It demanded that all stayed, which is wrong once setting up has taken the lock's 45 s | Not yet checked |
-| `test_clients_that_are_halfway_through_a_message` waits until the splitter has read each client's bytes | It slept 0.5 s | Not yet checked |
-| Four tests keep their sleeps, and also wait for what each stood for: `test_a_bypass_of_full_journals...`, `test_a_download_ends_with_its_token`, `test_a_small_read_of_a_disk_whose_queue_is_full` and `test_a_new_group_ships_nothing_to_an_empty_disk...` | A slow machine outlasted the sleep | Not yet checked |
-| The promise checker restores up to 48 points at once, where it took 12 or 8. Its last `check` runs beside its `verify`s | Time. The points and the judges are the same | Not yet checked |
+| R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Stricter. A later change took the excuse away altogether |
+| R2: the promise checker no longer gives comparisons 600 s before a wait for shipping | They now go in bulk. The limits are again 120 and 180 s for both, in every run. Stricter | Stricter |
+| A test of the etcd client that pauses a member waits until it has stopped | Its threads went on answering for a moment, so `GoesOnWithoutAnyOneMember` sent a change to a leader that was about to freeze. No assertion changed | As strict |
+| R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Stricter |
+| A short run fails on any count of wrong or lost data, gaps or failed writes | It looked only for the words `wrong restores`, so wrong images passed in `moves`, `failover` and `night`, and lost writes in `restarts`, `many_volumes` and `lag`. Stricter | Stricter for those, but a loosening for one: L1 |
+| `bench.burst` with one node reports a miss if another node led a group | It raised. That spoils a figure, and no data. Its short run accepts more than before | It accepts more, and rightly: a log that moves under load is a matter of speed, the run still exits with 1, and its data is now judged too |
+| `test_history_outlives_a_thief...` demands that a deleted group's pack stays until its own lock's date | It demanded that all stayed, which is wrong once setting up has taken the lock's 45 s | As strict. Each pack is held to its own lock |
+| `test_clients_that_are_halfway_through_a_message` waits until the splitter has read each client's bytes | It slept 0.5 s | Stricter |
+| Four tests keep their sleeps, and also wait for what each stood for: `test_a_bypass_of_full_journals...`, `test_a_download_ends_with_its_token`, `test_a_small_read_of_a_disk_whose_queue_is_full` and `test_a_new_group_ships_nothing_to_an_empty_disk...` | A slow machine outlasted the sleep | As strict |
+| The promise checker restores up to 48 points at once, where it took 12 or 8. Its last `check` runs beside its `verify`s | Time. The points and the judges are the same | As strict |
 
 ## The upgrade from 0.3.0 has left CI
 
 CI built two earlier releases in each run. It now builds the last, 0.5.0, and all tests that began on 0.4.0 begin on that. Eight tests begin on 0.3.0. They are unchanged, but only
-`scripts/upgrade --older` runs them. Not yet checked.
+`scripts/upgrade --older` runs them. A model reader calls that a loosening: L2.
 
 | They show | What stands for them in CI |
 | --- | --- |
@@ -649,50 +649,48 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 
 ## The simulator's judges, narrowed
 
-| Change | Why | Checked |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| No `latest` may have a late write's label, and seed 1118 is no longer expected to fail | [That is fixed](bugs/latest-can-be-dated-inside-a-bypass.md). Stricter | Not yet checked |
-| `LateWrite.ThatHasWaitedThroughABypass...` replaces `ExactOrRefused.TheLabelOfAWrite...` and the known issue's test | The old one demanded that write in `latest`. It was acknowledged only by the bypass, and is now demanded with `--unproven`. Its label must still be refused | Not yet checked |
-| An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | Not yet checked |
-| The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | Not yet checked |
-| `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | Not yet checked |
-| The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Not yet checked |
+| No `latest` may have a late write's label, and seed 1118 is no longer expected to fail | [That is fixed](bugs/latest-can-be-dated-inside-a-bypass.md). Stricter | Stricter |
+| `LateWrite.ThatHasWaitedThroughABypass...` replaces `ExactOrRefused.TheLabelOfAWrite...` and the known issue's test | The old one demanded that write in `latest`. It was acknowledged only by the bypass, and is now demanded with `--unproven`. Its label must still be refused | Stricter. Another test demands an acknowledged late write in `latest` |
+| An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | As strict. The rest of such a stretch still needs its fault |
+| The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | As strict. No judge changed, and such a bookmark is rightly refused |
+| `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | As strict. It now shows a limit, and not what is left of the bug |
+| The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Stricter |
 
-## Not yet checked: bypasses at a start, clones, bookmarks and `--from`
+## Bypasses at a start, clones, bookmarks and `--from`
 
-| Test | Change |
-| --- | --- |
-| `Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash`, `AtAStartIsAGapThough...`, `WrongDisk.AConsentFreesAReadInABypass...`, `test_it_starts_a_host_that_crashed_with_the_cluster`, `test_a_bypass_of_full_journals_outlasts_a_restart` | [That use is gone](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md#the-second-fix). Their successors ask for the refusal, the wait, and the gap |
-| `Bypass.TakesNoEarlierUnprovenMomentBack`, `IsAGapThoughItsHostWasGivenUp`, `IsAGapThoughThePowerFails...` | The splitter restarts after the bypass, and not before. The assertions are the same |
-| `KnownIssue.ARecentCloneBecomesLatest`, and its case | They asked for a refusal or a gap. They now ask for [a pinned moment](bugs/recent-clone-becomes-latest.md#fix) with the write |
-| `Doubt.ASplitterThatCannotKnowItsLastWrite...` | It asked that a sound moment be refused. It now asks that this restores, and that one after the host's last promise is refused |
-| `OriginChange.OneVolumeGoesBackAlone...` | Beside a running splitter it names the volume alone. Naming the group there was the bug |
-| `test_a_cluster_that_is_cut_off...` | It asked that a bookmark in a bypass warns. It now asks that this is refused, and judges that time instead |
-| The simulator's `check_doubts` | It no longer excuses a stretch for holding no write, for a `gap` group or for a stopped node. One host's absence excuses only its own volumes. An absence now also counts if the splitter had not yet served, which the stopped node had covered in seed 290 |
-| The cases `bypassed-moments-are-served`, `console-drops-a-bookmarks-warning`, `console-restores-a-bookmark-in-a-gap`, `clock-step-stretches-a-promise-over-a-bypass` | Their bookmark is now refused when it is made. The first three make it with `--at` and `--unproven`, and judge it as before. The last takes that refusal as right |
-| The case `bypassed-sibling-that-only-attached-is-not-held` | Its restarted splitter waits for the nodes. The verdict is the same |
+| Test | Change | Checked by a model reader |
+| --- | --- | --- |
+| `Bypass.StartsACrashedSplitterAndOutlastsItsNextCrash`, `AtAStartIsAGapThough...`, `WrongDisk.AConsentFreesAReadInABypass...`, `test_it_starts_a_host_that_crashed_with_the_cluster`, `test_a_bypass_of_full_journals_outlasts_a_restart` | [That use is gone](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md#the-second-fix). Their successors ask for the refusal, the wait, and the gap | Follows from a use that was removed on purpose |
+| `Bypass.TakesNoEarlierUnprovenMomentBack`, `IsAGapThoughItsHostWasGivenUp`, `IsAGapThoughThePowerFails...` | The splitter restarts after the bypass, and not before. The assertions are the same | The same |
+| `KnownIssue.ARecentCloneBecomesLatest`, and its case | They asked for a refusal or a gap. They now ask for [a pinned moment](bugs/recent-clone-becomes-latest.md#fix) with the write | It asks less of `latest`, on purpose, and more of retention. The limits say so |
+| `Doubt.ASplitterThatCannotKnowItsLastWrite...` | It asked that a sound moment be refused. It now asks that this restores, and that one after the host's last promise is refused | Stricter |
+| `OriginChange.OneVolumeGoesBackAlone...` | Beside a running splitter it names the volume alone. Naming the group there was the bug | As strict. A new test demands the refusal |
+| `test_a_cluster_that_is_cut_off...` | It asked that a bookmark in a bypass warns. It now asks that this is refused, and judges that time instead | Stricter |
+| The simulator's `check_doubts` | It no longer excuses a stretch for holding no write, for a `gap` group or for a stopped node. One host's absence excuses only its own volumes. An absence now also counts if the splitter had not yet served, which the stopped node had covered in seed 290 | Stricter on the whole. The one wider excuse is the limit of a newcomer beside a silent host |
+| The cases `bypassed-moments-are-served`, `console-drops-a-bookmarks-warning`, `console-restores-a-bookmark-in-a-gap`, `clock-step-stretches-a-promise-over-a-bypass` | Their bookmark is now refused when it is made. The first three make it with `--at` and `--unproven`, and judge it as before. The last takes that refusal as right | Three are as strict. The last is a loosening: L4 |
+| The case `bypassed-sibling-that-only-attached-is-not-held` | Its restarted splitter waits for the nodes. The verdict is the same | Follows from the removed bypass at a start |
 
 ## One writer over TCP, and the stores that are refused
 
-Not yet checked.
-
-| Test | Change |
-| --- | --- |
-| `test_writes_left_unread_in_a_stall[tcp-standby]`, `test_writes_that_are_still_on_their_way[standby]` | A standby that has been overtaken is closed at its write, and connects again. The final bytes are asserted as before |
-| `test_a_client_that_has_only_stopped_sending_is_served[tcp]`, `test_clients_go_on_over_tcp_while_others_come...` | They had several writers over TCP, which was [the bug](bugs/dead-tcp-client-overwrites-a-later-write.md). The others now read |
-| `test_clients_that_have_only_stopped_sending_wait_for_each_other[tcp]` | Only two must be served. Each of the rest must be unanswered, and its range unchanged. Over a Unix socket all must, and the bytes are now checked too |
-| Two tests of plain stamps in `S3QuirksTest`, and the case `store-that-takes-old-requests...` | That fallback is gone. `NeverPutsOnceByAPlainUpload` asks for a refusal, and the case `store-without-multipart...` now replays every upload whatever its age, by a copy of the store |
-| Two tests of lock rules in `S3QuirksTest` | Their scripts answer two more requests |
-| `KnownIssue.ALateDeletionHits...` | Now `Mirror.ALateDeletionMisses...`. It repeats deletions after 30 minutes, the longest that a signature can last, and not at whatever time the mirror has ended |
-| `EtcdRule.AMemberThatTheRunningOnesCount...` | Nobody's word counts any more. Beside an empty fourth member, the third voter now asks the operator. A fourth with a log starts in its place |
+| Test | Change | Checked by a model reader |
+| --- | --- | --- |
+| `test_writes_left_unread_in_a_stall[tcp-standby]`, `test_writes_that_are_still_on_their_way[standby]` | A standby that has been overtaken is closed at its write, and connects again. The final bytes are asserted as before | Follows from the removal of several writers over TCP |
+| `test_a_client_that_has_only_stopped_sending_is_served[tcp]`, `test_clients_go_on_over_tcp_while_others_come...` | They had several writers over TCP, which was [the bug](bugs/dead-tcp-client-overwrites-a-later-write.md). The others now read | The same |
+| `test_clients_that_have_only_stopped_sending_wait_for_each_other[tcp]` | Only two must be served. Each of the rest must be unanswered, and its range unchanged. Over a Unix socket all must, and the bytes are now checked too | The same, and stricter over a Unix socket |
+| Two tests of plain stamps in `S3QuirksTest`, and the case `store-that-takes-old-requests...` | That fallback is gone. `NeverPutsOnceByAPlainUpload` asks for a refusal, and the case `store-without-multipart...` now replays every upload whatever its age, by a copy of the store | Follows from a fallback that was removed on purpose |
+| Two tests of lock rules in `S3QuirksTest` | Their scripts answer two more requests | As strict |
+| `KnownIssue.ALateDeletionHits...` | Now `Mirror.ALateDeletionMisses...`. It repeats deletions after 30 minutes, the longest that a signature can last, and not at whatever time the mirror has ended | A loosening: L3. The 30 minutes hold only for a store that checks a signature's age |
+| `EtcdRule.AMemberThatTheRunningOnesCount...` | Nobody's word counts any more. Beside an empty fourth member, the third voter now asks the operator. A fourth with a log starts in its place | Follows from a rule that was changed on purpose. It waits in more cases, and every move is still asserted |
 
 ## Refused times
 
-| Change | Why | Checked |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| The simulator, `lab/promises`, the second checker and `bench/storm.py` no longer excuse an unconfirmed time by a node's failure. The simulator wants a wrong clock within the stretch | [While the clocks agree, no time is refused](evidence-against-labels.md). Stricter | Not yet checked |
-| `GoneBack.AfterEveryCopyHasStoodStill...` now wants a doubt after 1 s in which the copies' clocks stood still. `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill` replaces the known issue's test | [That is fixed](bugs/every-copy-reverted-is-called-exact.md#any-clock-that-went-on). Stricter | Not yet checked |
-| Frames that tests make by hand carry a time and a bound | Without them the leader asks for the host's clock first, and the tests would not reach what they check | Not yet checked |
+| The simulator, `lab/promises`, the second checker and `bench/storm.py` no longer excuse an unconfirmed time by a node's failure. The simulator wants a wrong clock within the stretch | [While the clocks agree, no time is refused](evidence-against-labels.md). Stricter | Stricter |
+| `GoneBack.AfterEveryCopyHasStoodStill...` now wants a doubt after 1 s in which the copies' clocks stood still. `GoneBack.AHostsClockShowsThatEveryNodeHasStoodStill` replaces the known issue's test | [That is fixed](bugs/every-copy-reverted-is-called-exact.md#any-clock-that-went-on). Stricter | Stricter |
+| Frames that tests make by hand carry a time and a bound | Without them the leader asks for the host's clock first, and the tests would not reach what they check | As strict |
 
 ## A `--from` disk reads as its point
 
@@ -712,3 +710,28 @@ Not yet checked.
 | The cases `one-lost-record-drops-all-later-ones`, `start-over-discards-unshipped-writes` and `saved-writes-in-a-copy-have-no-point` demand the bytes from `varve rescue` | They demanded a point, which [cannot be had in general](strays.md). The moments stay refused | Not yet checked |
 | The planted bug `drop-a-silent-copys-writes-in-a-gap` now strikes the sweep | Its file is gone | Not yet checked |
 | `NEED_NOT_OPEN` has the key of strays | No estate of a release has one. The object in `stored_strays_test.cc` stands in | Not yet checked |
+
+## Checked by a model reader: the changes for 0.6.0
+
+The reader wrote none of them, and read the changes to `tests`, `lab`, `bench` and `models` since `6517a7a3`. It ran nothing. Each verdict is in its entry above, and these are the loosenings.
+
+| | Loosening | What would mend it |
+| --- | --- | --- |
+| L1 | A short run now fails only on `add_errors`. `bench.rechecks` counts its wrong restores with `add`, so they pass, where the old check of the words caught them. Lost pages in `replacing`, gaps in `night` and attacked ranges in `streams.alarm` pass as before, against the entry | `add_errors` for each |
+| L2 | No run of CI has a point that 0.3.0 spoiled. Not listed: no script builds 0.4.0, so nothing upgrades a running cluster from it, and the case `bypass-that-0-4-0-recorded-is-called-whole` cannot run | A fixture of that bucket. `--older` builds 0.4.0 too |
+| L3 | Not listed: `Mirror.ALateDeletionMisses...` has a `--delete-after` of an hour, where the old test had 3 minutes. The mirror waits only for the shorter of that and 40 minutes, so by reading the old setting still loses the pack | Wait 40 minutes whatever the setting, and test with the old one |
+| L4 | `clock-step-stretches-a-promise-over-a-bypass` ends at the refused bookmark, so its three restores never run, the kit's among them | Make the bookmark with `--at` and `--unproven`, as the other three do |
+
+These changes had no entry either.
+
+| Change | Verdict |
+| --- | --- |
+| The case `wrong/kill-tears-an-unacknowledged-write` has its primary on tmpfs. `dead-host-holds-a-newcomers-latest` reboots under `MISSING=1` | As strict. Each old story is a case in `fixed/` |
+| The control of `no-bypass-after-a-reboot` no longer restarts its splitter | Follows from the removed bypass at a start |
+| Two planted bugs are planted by other lines | They follow the code. The reader did not see them caught |
+| The simulator counts a power cut before a volume was first served as a reboot | A wider excuse of that kind, for the limit of a silent host. The stopped node and the stretch without a write covered more |
+| The simulator lets a late write's label, of 2 ns, be unconfirmed inside an unproven stretch | An exception to a check that is new |
+| `KnownIssue.ComparisonsRestOn32Bits` and `AMachineThatHasFailedOver...` are parts of plain tests | Stricter |
+| `bench.estate` restores from the store alone. `DurableEditor.AKill...` has larger writes too | Stricter |
+| The capture of fixtures waits for a comparison to begin, and not for `--protected` | As strict. That wait now lasts until the comparison ends |
+| `test_a_bypass_of_full_journals...` gives up on a write only once the group is limited | As strict. The writes that must pass keep their 8 s |

@@ -1,6 +1,6 @@
 # A fill overwrites what it cannot tell from its own
 
-**Found by** a model, by reading its own [fix](../proving-a-half-filled-disk.md). **State:** narrowed.
+**Found by** a model, by reading its own [fix](../proving-a-half-filled-disk.md). **State:** fixed, but for [a limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -52,3 +52,8 @@ Only a disk with no zeros in its unfilled ranges would differ. That needs all of
 
 `HalfFilled.WhatLiesWhereAWriteWasCutShortIsKeptInTheStateDirectory`, `HalfFilled.AMapWhoseLastEntryHasRottedUndoesNoAcknowledgedWrite`, `HalfFilled.AnotherProgramsDataStaysWhereADevicesFillWasCutShort`.
 `KnownIssue.AFillOverwritesWhatItCannotTell` is expected to fail, with zeros.
+
+## Checked by a model reader
+
+**It holds, and is now a limit.** Zeros over zeros change no byte, and another machine's writes are in no count that this one can read. A thin device may show that the range now has room of its own, but a plain one shows nothing, and nor does a discard.
+A pattern in every unfilled range would part the histories. Until it is written the disk cannot be served, so that gives up the fill. Refusing to go on after any stop would strand the harmless history, with its acknowledged writes.
