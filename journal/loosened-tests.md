@@ -694,22 +694,22 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 
 ## A `--from` disk reads as its point
 
-| Change | Why | Checked |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| `WrongDisk.*`, `Origin.AWrongByte...`, `Comparison.OfAnotherDisk...` and `test_a_large_disk_is_checked...` want the point's bytes and no gap, where they wanted an I/O error and a gap. A difference is asked of the splitter, and a restore mends it | Follows [the rule](checked-reads.md#one-rule-for-every-disk). They now also ask that the disk's own byte stays | Not yet checked |
-| `WrongDisk.AConsentFreesAReadInABypass...` is gone, and the one for a `gap` group no longer wants a later verdict. Nor does the case `way-back-follows-a-lone-read...`, which asks instead that the moment with the wrong bytes is refused | A consent now ends the check. The read must still be inside a gap | Not yet checked |
-| `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Not yet checked |
-| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | Not yet checked |
-| The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Not yet checked |
+| `WrongDisk.*`, `Origin.AWrongByte...`, `Comparison.OfAnotherDisk...` and `test_a_large_disk_is_checked...` want the point's bytes and no gap, where they wanted an I/O error and a gap. A difference is asked of the splitter, and a restore mends it | Follows [the rule](checked-reads.md#one-rule-for-every-disk). They now also ask that the disk's own byte stays | Stricter |
+| `WrongDisk.AConsentFreesAReadInABypass...` is gone, and the one for a `gap` group no longer wants a later verdict. Nor does the case `way-back-follows-a-lone-read...`, which asks instead that the moment with the wrong bytes is refused | A consent now ends the check. The read must still be inside a gap | As strict. The first follows from the removed bypass at a start, and the case now demands a refusal |
+| `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Stricter |
+| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | A loosening: L5 |
+| The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Stricter |
 
 ## Strays and rescue
 
-| Change | Why | Checked |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| `Salvage.*` and its two known issues became `Rescue.*` and `Strays.*`. `KnownIssue.AdoptionDropsWhatUnknownNodesHold` became a plain test | Salvage is deleted. They demand the same bytes from a rescue, and no longer from a restore. Those of a salvage's own steps are gone: a leader lost halfway, a live splitter, a torn moment | Not yet checked |
-| The cases `one-lost-record-drops-all-later-ones`, `start-over-discards-unshipped-writes` and `saved-writes-in-a-copy-have-no-point` demand the bytes from `varve rescue` | They demanded a point, which [cannot be had in general](strays.md). The moments stay refused | Not yet checked |
-| The planted bug `drop-a-silent-copys-writes-in-a-gap` now strikes the sweep | Its file is gone | Not yet checked |
-| `NEED_NOT_OPEN` has the key of strays | No estate of a release has one. The object in `stored_strays_test.cc` stands in | Not yet checked |
+| `Salvage.*` and its two known issues became `Rescue.*` and `Strays.*`. `KnownIssue.AdoptionDropsWhatUnknownNodesHold` became a plain test | Salvage is deleted. They demand the same bytes from a rescue, and no longer from a restore. Those of a salvage's own steps are gone: a leader lost halfway, a live splitter, a torn moment | Follows from a feature that was removed on purpose. Each story that lost bytes has a successor |
+| The cases `one-lost-record-drops-all-later-ones`, `start-over-discards-unshipped-writes` and `saved-writes-in-a-copy-have-no-point` demand the bytes from `varve rescue` | They demanded a point, which [cannot be had in general](strays.md). The moments stay refused | They ask less, on purpose: bytes, and no point. Only the third asserts that the moment is refused |
+| The planted bug `drop-a-silent-copys-writes-in-a-gap` now strikes the sweep | Its file is gone | It follows the code. The reader did not see it caught |
+| `NEED_NOT_OPEN` has the key of strays | No estate of a release has one. The object in `stored_strays_test.cc` stands in | As strict for what was released. The fixture of 0.6.0 should have strays |
 
 ## Checked by a model reader: the changes for 0.6.0
 
@@ -721,6 +721,7 @@ The reader wrote none of them, and read the changes to `tests`, `lab`, `bench` a
 | L2 | No run of CI has a point that 0.3.0 spoiled. Not listed: no script builds 0.4.0, so nothing upgrades a running cluster from it, and the case `bypass-that-0-4-0-recorded-is-called-whole` cannot run | A fixture of that bucket. `--older` builds 0.4.0 too |
 | L3 | Not listed: `Mirror.ALateDeletionMisses...` has a `--delete-after` of an hour, where the old test had 3 minutes. The mirror waits only for the shorter of that and 40 minutes, so by reading the old setting still loses the pack | Wait 40 minutes whatever the setting, and test with the old one |
 | L4 | `clock-step-stretches-a-promise-over-a-bypass` ends at the refused bookmark, so its three restores never run, the kit's among them | Make the bookmark with `--at` and `--unproven`, as the other three do |
+| L5 | `Check.ItOutlastsAStateDirectory...` demanded that a write succeed, and now demands that it fail. The rule forbids answering that write, but not holding it | The write waits until the state directory takes it, and the test demands that it then succeeds |
 
 These changes had no entry either.
 
@@ -735,3 +736,6 @@ These changes had no entry either.
 | `bench.estate` restores from the store alone. `DurableEditor.AKill...` has larger writes too | Stricter |
 | The capture of fixtures waits for a comparison to begin, and not for `--protected` | As strict. That wait now lasts until the comparison ends |
 | `test_a_bypass_of_full_journals...` gives up on a write only once the group is limited | As strict. The writes that must pass keep their 8 s |
+| The simulator's nodes run 12 s longer before the store alone is judged | No assertion changed, and a new judge needs that time |
+| The planted bug `overwrite-a-range-unchecked` became `pass-a-range-that-differs`, and the tests of a verified disk are gone | They follow from one rule for every `--from` disk |
+| `test_a_point_from_before_a_retirement...` and `HalfFilled.AMapWhoseLastEntry...` have more faults | Stricter |
