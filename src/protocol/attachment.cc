@@ -11,7 +11,7 @@
 namespace varve {
 namespace {
 
-constexpr Duration kRetryPause = 5ms;
+constexpr Duration kBetweenAttempts = 5ms;  // From start to start, so a log that moves is followed at once.
 
 constexpr size_t kWindow = 4 * kMiB;
 static_assert(kWindow + kMaxWriteSize + kFrameBytes <= kMaxBytesAhead);
@@ -87,6 +87,7 @@ Task<> Attachment::wait_until_saved(WriteId write) {
 Task<> Attachment::run() {
   std::optional<Location> at = cluster_.last_location(group_.name);
   while (!failure_) {
+    const Instant next_attempt = now() + kBetweenAttempts;
     try {
       // No channel is open here, so no acknowledgement can contradict the testimony.
       if (!at)
@@ -108,7 +109,7 @@ Task<> Attachment::run() {
       spdlog::debug("{}: {}", group_.name, error.what());
     }
     at.reset();
-    if (!failure_) co_await sleep_for(kRetryPause);
+    if (!failure_ && now() < next_attempt) co_await sleep_for(next_attempt - now());
   }
   tell_of_change();
 }

@@ -36,6 +36,7 @@ constexpr double kClearlyFuller = 0.08;
 constexpr double kWorthStraying = 1.25;
 constexpr double kRoomForStrays = 1.2;
 constexpr double kStrayingDiscount = 0.01;
+constexpr Duration kWaitToStray = 3 * kMeanInterval;  // Another leader may relieve that node within them.
 constexpr double kSpareGroups = 2;
 constexpr size_t kReturnsAtOnce = 32;
 constexpr Duration kStraysFor = 30s;  // A node that is only restarted is back by then.
@@ -223,6 +224,7 @@ std::optional<NodeName> find_partner(const GroupLoad& stray, std::map<NodeName, 
 
 Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
   Shedding shedding(context.self);
+  std::optional<Instant> tempted_since;
   co_await repeat("balancing load", kMeanInterval / 2, [&]() -> Task<> {
     co_await sleep_for(Duration(runtime().random() % kMeanInterval.count()));
     if (supervisor.groups_led() == 0) co_return;
@@ -243,7 +245,13 @@ Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
     shedding.observe(nodes);
     const std::optional<GroupLoad> shed = shedding.next_move(groups, nodes);
     const std::optional<GroupLoad> move = shed ? shed : best_move(steady, nodes);
-    if (!move) co_return;
+    const auto strays = [&](const GroupLoad& group) {
+      return is_stray(group.copies, sets.partners_of(group.copies.front()));
+    };
+    const bool leaves_sets =
+        move && !shed && strays(*move) && !strays(*std::ranges::find(groups, move->id, &GroupLoad::id));
+    tempted_since = leaves_sets ? std::optional(tempted_since.value_or(now())) : std::nullopt;
+    if (!move || (tempted_since && now() - *tempted_since < kWaitToStray)) co_return;
     const auto leader = supervisor.find(move->id).leader;
     spdlog::info("{}: moving to {} {}", leader->group().name, fmt::join(move->copies, ", "),
                  shed ? "since this journal fills ahead of the others" : "to even out the load");
