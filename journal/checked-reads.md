@@ -69,7 +69,7 @@ Above, "serve what differs from history" was turned down since the disk would ne
 | The disk was changed while no splitter ran | The same | Going on. Pending ranges would hide half of what the other program wrote |
 | Which `--supersede` gives a check up | One that is no earlier than its start, which the note now has | The point's time, which let an old option through |
 | How `wait --checked` hears of a difference | It asks the splitter, once a second | A record in the log. Nothing that the log vouches for depends on it |
-| The state directory takes no writes | A write to a pending range fails, as in a fill | Keeping the entry in memory, as before. After a crash the range would be pending again, and would now read as the origin, which undoes an acknowledged write |
+| The state directory takes no writes | A write to a pending range waits. It first failed, as in a fill, and a second reader objected | Keeping the entry in memory, as before. After a crash the range would be pending again, and would now read as the origin, which undoes an acknowledged write |
 
 ### What it costs
 

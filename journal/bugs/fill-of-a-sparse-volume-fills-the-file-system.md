@@ -22,6 +22,6 @@ A fill into a file leaves out each block of 4 KiB that is all zeros. A restore w
 
 The estimate can be some hundredths off. A restore that it lets through wrongly ends when the disk is full, and can be run again once there is room.
 
-## Test
+## Tests
 
-`tests/known_issues/fixed/fill-of-a-sparse-volume-fills-the-file-system.py`.
+`Fill.ZerosBesideDataStayHoles`, and for the restore too `tests/known_issues/fixed/fill-of-a-sparse-volume-fills-the-file-system.py`.

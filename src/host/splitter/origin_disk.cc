@@ -448,6 +448,17 @@ Task<> OriginDisk::wait_for_room() {
 }
 
 Task<> OriginDisk::write_pending(EditBatch batch, std::vector<Range> ranges) {
+  // No write must fail for a check's sake, so it waits out a state directory that takes none.
+  const auto note = [this](auto step, const std::vector<Range>& which) -> Task<> {
+    for (bool has_waited = false;; co_await sleep_for(1s)) {
+      try {
+        co_return co_await (this->*step)(which);
+      } catch (const Error& error) {
+        if (!is_checking() || is_stopped_) throw;
+        if (!std::exchange(has_waited, true)) spdlog::warn("a write waits: {}", error.what());
+      }
+    }
+  };
   if (std::vector<Range> pending = pending_in(ranges); !pending.empty()) {
     co_await wait_for_room();
     Semaphore::Permit turn;
@@ -457,13 +468,13 @@ Task<> OriginDisk::write_pending(EditBatch batch, std::vector<Range> ranges) {
     }
     pending = co_await reserve(pending);
     const Defer released([&] { release(pending); });
-    co_await note_begun(pending);
+    co_await note(&OriginDisk::note_begun, pending);
     co_await apply_unanswered(disk_, std::move(batch.edits));
-    co_await note_whole(pending);
+    co_await note(&OriginDisk::note_whole, pending);
     for (const Range& range : pending) compare_again_around(range);
     batch.edits.clear();  // Answering may block, so that is left to the disk's thread.
   }
-  co_await save_progress_in(std::move(ranges));
+  co_await note(&OriginDisk::save_progress_in, ranges);
   co_await disk_.apply(std::move(batch));
 }
 

@@ -87,9 +87,16 @@ TEST(Check, ItOutlastsAStateDirectoryThatTakesNoWrites) {
   during_a_check([](Estate& estate, NewHost& host, Timestamp first) -> Task<> {
     host.state.fail_syncs(true);
     const Bytes before = host.primary->content();
-    EXPECT_TRUE(co_await failure_of(host.volume().write(kFar + (100 * kKiB), estate.noise(100))));
-    EXPECT_TRUE(co_await host.volume().read(0, before.size()) == before);
+    const Bytes written = estate.noise(100);
+    const Promise<> write;
+    Scope writing;
+    writing.spawn(deliver(host.volume().write(kFar + (100 * kKiB), written), write));
+    co_await sleep_for(1min);
+    EXPECT_FALSE(write.settled());
+    EXPECT_TRUE(co_await host.volume().read(0, kFar) == before.slice(0, kFar));
     host.state.fail_syncs(host.is_held = false);
+    co_await write.get();
+    EXPECT_TRUE(co_await host.volume().read(kFar + (100 * kKiB), 100) == written);
     co_await expect_passed(estate, host, first);
   });
 }

@@ -121,6 +121,23 @@ TEST(Origin, ACheckThatHasLostItsMapGoesByAllOfTheDisk) {
   }
 }
 
+TEST(Fill, ZerosBesideDataStayHoles) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost source(estate);
+    source.primary->tamper(make_write(kFar, estate.noise(4 * kKiB)));
+    co_await source.protect();
+    co_await bookmark(estate, "then");
+    co_await source.stop();
+    NewHost host(estate);
+    host.is_held = false;
+    co_await host.start();
+    co_await wait_until_whole(estate);
+    EXPECT_TRUE(host.primary->content() == source.primary->content());
+    EXPECT_TRUE((co_await host.primary->extents({kFar + (4 * kKiB), 4 * kKiB}, 1)).at(0).is_hole);
+  };
+  simulate(body, {}, 1);
+}
+
 TEST(Fill, HistoryFollowsNoUnfilledRangeAfterAPowerCut) {
   simulate([](Estate& estate) -> Task<> {
     const Bytes then = co_await make_history(estate);
