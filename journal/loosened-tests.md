@@ -699,7 +699,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `WrongDisk.*`, `Origin.AWrongByte...`, `Comparison.OfAnotherDisk...` and `test_a_large_disk_is_checked...` want the point's bytes and no gap, where they wanted an I/O error and a gap. A difference is asked of the splitter, and a restore mends it | Follows [the rule](checked-reads.md#one-rule-for-every-disk). They now also ask that the disk's own byte stays | Stricter |
 | `WrongDisk.AConsentFreesAReadInABypass...` is gone, and the one for a `gap` group no longer wants a later verdict. Nor does the case `way-back-follows-a-lone-read...`, which asks instead that the moment with the wrong bytes is refused | A consent now ends the check. The read must still be inside a gap | As strict. The first follows from the removed bypass at a start, and the case now demands a refusal |
 | `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Stricter |
-| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | A loosening: L5 |
+| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | A loosening: L5. Since mended as L5 asks, and not yet checked again |
 | The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Stricter |
 
 ## Strays and rescue
