@@ -26,6 +26,8 @@ def test_a_running_splitter_vouches_before_its_volume_leaves(shared_lab, verb):
     lab.create_group(verb, on_overload="gap")
     host = lab.protect(volume, f"{verb}/other", size=MiB)
     host.client(volume).pwrite(b"last", 0)
+    if verb == "move":
+        lab.lab("credentials", "elsewhere")
     done = lab.varve("volume", verb, volume, *["elsewhere"] * (verb == "move"), "--yes")
     assert "give-up" not in done.stderr
     host.client(f"{verb}/other").pwrite(b"later", 0)
@@ -78,3 +80,17 @@ def test_a_volume_that_a_successor_leaves_out_holds_nothing_back(shared_lab):
     moment = Point.at("fewer", time.time_ns())
     assert "give-up" not in lab.varve("volume", "retire", "fewer/dropped", "--yes").stderr
     assert (lab.restore(moment) / "kept.img").read_bytes().startswith(b"saved")
+
+
+def test_a_live_volume_moves_only_to_an_enrolled_host(lab):
+    lab.create_group("g")
+    client = lab.protect("g/v", size=MiB).client("g/v")
+    host = lab.json("volume", "list", "g")[0]["host"]
+    lab.lab("credentials", "person", "--role", "operator")
+    for name in ("typo", "person"):
+        assert "nothing was changed" in lab.varve("volume", "move", "g/v", name, "--yes", expect=1).stderr
+    client.pwrite(b"still served", 0)
+    assert lab.json("volume", "list", "g")[0]["host"] == host
+    lab.lab("credentials", "heir", "--role", "host")
+    lab.varve("volume", "move", "g/v", "heir", "--yes")
+    assert lab.json("volume", "list", "g")[0]["host"] == "heir"
