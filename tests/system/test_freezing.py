@@ -195,3 +195,15 @@ def test_a_hook_gets_neither_the_service_managers_socket_nor_the_stores_keys(sha
     with lab.protect("told/v", config=config):
         lab.varve("bookmark", "create", "told", "b", "--freeze")
     assert given.keys() & {line.partition("=")[0] for line in seen.read_text().splitlines()} == {"PGPORT"}
+
+
+def test_a_thaw_starts_even_if_its_time_is_up_before(shared_lab, folder):
+    """The search for earlier commands outlasts this timeout, as it does any on an overloaded host."""
+    lab, trace = shared_lab, folder / "trace"
+    config = lab.root / "hooks-hurried.toml"
+    hooks = f'freeze = "sleep 600"\nthaw = "sleep 0.1; touch {trace}"\ntimeout = "1ms"\n'
+    config.write_text(f"{lab.host_config.read_text()}\n[hooks.hurried]\n{hooks}")
+    lab.create_group("hurried")
+    with lab.protect("hurried/v", config=config):
+        lab.varve("bookmark", "create", "hurried", "b", "--freeze", expect=1)
+        wait_until(trace.exists, "the thaw")

@@ -24,13 +24,17 @@ code=$?; trap '' PIPE; echo $code >&0; while :; do kill -STOP $$; done)";
 // A thaw's shell ends by itself once its command has been killed.
 constexpr Duration kTimeToEnd = 2s;
 
+constexpr Duration kLeastTimeToThaw = 2s;  // For one whose time was up before it began.
+
 std::string name_of(const splitter::ShellCommand& command, bool is_thaw) {
   return fmt::format("varve-{}-{}", is_thaw ? "thaw" : "freeze", command.name);
 }
 
-Task<> end_family(HeldProcess leader, bool is_thaw) {
+// Throws if the family still lives once `give_up` is set.
+Task<> end_family(HeldProcess leader, bool is_thaw, Promise<> give_up = {}) {
   for (Duration pause = 5ms; !co_await in_background([=] { return kill_family(leader, is_thaw); });
        pause = std::min<Duration>(2 * pause, 500ms)) {
+    if (give_up.settled()) throw Error(ErrorCode::kFailed, "an earlier command has not ended");
     co_await sleep_for(pause);
   }
 }
@@ -38,7 +42,8 @@ Task<> end_family(HeldProcess leader, bool is_thaw) {
 Task<> end_earlier_commands(const splitter::ShellCommand& command) {
   for (const bool is_thaw : {false, true}) {
     const auto find = [name = name_of(command, is_thaw)] { return find_families(name); };
-    for (const HeldProcess& leader : co_await in_background(find)) co_await end_family(leader, is_thaw);
+    for (const HeldProcess& leader : co_await in_background(find))
+      co_await end_family(leader, is_thaw, command.kill);
   }
 }
 
@@ -55,6 +60,14 @@ Task<> require_no_thaw(std::string title) {
           leader.id());
     }
   }
+}
+
+// A thaw gets back the time that the search for earlier commands has taken from it.
+Task<> pass_on_kill(Promise<> kill, Duration searched, Promise<> passed) {
+  const Duration owed = kill.settled() ? std::max(searched, kLeastTimeToThaw) : searched;
+  co_await kill.get();
+  co_await sleep_for(owed);
+  passed.set();
 }
 
 void reap_when_ended(pid_t leader) {
@@ -77,9 +90,17 @@ void abandon(pid_t leader, bool is_thaw) {
 Task<> run_in_shell(std::filesystem::path state, splitter::ShellCommand command) {
   // Unlike the name, this outlasts the thaw that is owed.
   const std::string title = fmt::format("thaw of {} in {}", command.group, state.string());
-  co_await race(end_earlier_commands(command), command.kill.get());
-  if (!command.is_thaw) co_await race(require_no_thaw(title), command.kill.get());
-  if (command.kill.settled()) throw Error(ErrorCode::kFailed, "an earlier command has not ended");
+  Scope timer;
+  if (command.is_thaw) {
+    const Instant began = now();
+    co_await end_earlier_commands(command);
+    const Promise<> later;
+    timer.spawn(pass_on_kill(std::exchange(command.kill, later), now() - began, later));
+  } else {
+    co_await race(end_earlier_commands(command), command.kill.get());
+    co_await race(require_no_thaw(title), command.kill.get());
+    if (command.kill.settled()) throw Error(ErrorCode::kFailed, "its time was up before it could start");
+  }
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) throw_errno("cannot make a pipe");
   const auto heard = Descriptor::adopt(ends[0], "a pipe");
