@@ -32,6 +32,15 @@ Then each warning was either proved away or made a refusal:
 - **Refuse a bookmark's creation during a silence.** The host usually returns, and the bookmark is then exact.
 - **Make `--unproven` need `give-up`.** That is two consents for one act, and there is no `give-up` without a cluster.
 
+## An earlier point
+
+A refusal named the nearest points, but a script or a restore of many groups had no way on. `--or-earlier` lets the usual rule refuse first, finds the last point before, and has the same rule
+judge that one as a record. So it adds no second verdict on what is exact. Rejected, by reading:
+
+- **Take the earlier point by default.** A restore would then lack writes that were asked for, with exit 0.
+- **Count `-15m` back by the labels.** Across a step forward, that lands later than 15 minutes ago. A stretch that the clocks cannot place counts as no time, which can only err backwards.
+- **Serve ranges of an image with it.** A doubt can be settled between two ranges, and they would add up to a torn image.
+
 ## What it costs
 
 - After a power cut of everything, `latest` is held back, and the lag grows, until the hosts have compared their disks.

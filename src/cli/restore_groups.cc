@@ -119,6 +119,7 @@ Json describe(const GroupRestore& group, const std::filesystem::path& folder, In
                  {"seconds", to_seconds(group.ended - began)},
                  {"by_earlier_run", group.was_whole},
                  {"unproven", note.caveats.is_unproven},
+                 {"earlier", note.caveats.is_held_back},
                  {"warnings", note.caveats.warnings},
                  {"volumes", describe_images(note.volumes, paths)},
                  {"protect", own.json()}});
@@ -193,6 +194,7 @@ Task<> restore_groups(Invocation& invocation, const GroupChoice& choice, std::st
                         .memory = reading.cache / 4,
                         .given_up = reading.given_up,
                         .accepts_unproven = reading.accepts_unproven,
+                        .or_earlier = choice.or_earlier,
                         .progress = std::bind_front(&Progress::update, &progress)};
     co_await restore_many(archive, cluster, groups, std::move(options));
   });

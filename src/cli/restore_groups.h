@@ -9,6 +9,7 @@ struct GroupChoice {
   std::vector<std::string> named;  // GROUP or GROUP@POINT, the most urgent first.
   std::string point;               // For those that name none.
   bool all = false;                // Every other group follows them.
+  bool or_earlier = false;
 
   bool is_several() const { return named.size() != 1 || !point.empty() || all; }
 };

@@ -5,6 +5,7 @@
 #include "base/io/identity.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
+#include "history/earlier_point.h"
 #include "history/image_target.h"
 
 namespace varve {
@@ -30,6 +31,11 @@ void warn_of_earlier_run(const Source& source, RestoreNote& note) {
                   note.point, format_time(note.time));
   spdlog::warn("{}", warning);
   if (std::ranges::count(note.caveats.warnings, warning) == 0) note.caveats.warnings.push_back(warning);
+}
+
+// Whether its moment stands in for a point that was refused.
+bool took_earlier(const RestoreNote& note) {
+  return note.caveats.is_held_back && !std::holds_alternative<Latest>(parse_point(note.point));
 }
 
 // It takes no room until `await_turn` returns, and then looks again whether there is enough.
@@ -85,13 +91,14 @@ class ManyRestore {
   Task<> recall(size_t place) {
     std::optional<RestoreNote> note = co_await notes_.load(groups_[place].group);
     if (!note || note->point != groups_[place].point) co_return;
+    if (took_earlier(*note) && !options_.or_earlier) co_return;
     note->is_whole =
         note->is_whole && !note->images.empty() && std::ranges::all_of(note->images, [&](const auto& image) {
           return (image.second + " ")
               .starts_with(identity_of(image_path(folder_of(place), note->volumes.at(image.first))) + " ");
         });
     if (!note->is_whole && !FolderTarget::is_begun(folder_of(place))) co_return;
-    if (std::holds_alternative<Duration>(parse_point(note->point))) {
+    if (std::holds_alternative<Duration>(parse_point(note->point)) && !took_earlier(*note)) {
       times_ago_.emplace(note->point, note->time);
       recalled_points_.insert(note->point);
     }
@@ -109,20 +116,22 @@ class ManyRestore {
     const Point point = parse_point(note->point);
     if (const auto* name = std::get_if<std::string>(&point)) {
       const Bookmark* bookmark = catalogue->find_bookmark(*name);
-      if (bookmark == nullptr || bookmark->time != note->time) co_return false;
+      if (bookmark == nullptr) co_return false;
+      if (took_earlier(*note) ? bookmark->time < note->time : bookmark->time != note->time) co_return false;
     }
     try {
       const Point again = note->caveats.is_unproven && is_fixed(point) ? point : Resolved{note->time};
       const Timestamp time = co_await resolve_point(source, again);
       if ((co_await Moment::open(source, {time}))->position() != note->position) co_return false;
-      note->caveats = caveats_of(source, again, time);
+      if (!took_earlier(*note)) note->caveats = caveats_of(source, again, time);
     } catch (const Error& error) {
       // Expiry leaves the images as they were.
       if (error.code() != ErrorCode::kNotRetained ||
           (note->caveats.is_unproven && !options_.accepts_unproven))
         throw;
     }
-    if (std::holds_alternative<Latest>(point) || std::holds_alternative<Duration>(point))
+    if (std::holds_alternative<Latest>(point) || std::holds_alternative<Duration>(point) ||
+        took_earlier(*note))
       warn_of_earlier_run(source, *note);
     for (const auto& [id, finished] : note->images) {
       const std::filesystem::path image = image_path(folder_of(place), note->volumes.at(id));
@@ -174,6 +183,7 @@ class ManyRestore {
     const size_t must_end_first = place - std::min(place, kOpenAtOnce - 1);
     RestoreNote note{.point = groups_[place].point};
     std::unique_ptr<Moment> moment;
+    std::optional<EarlierPoint> earlier;
     {
       const auto turn = co_await resolving_.acquire();
       co_await source.load_for([&]() -> Task<> {
@@ -181,7 +191,7 @@ class ManyRestore {
         co_await source.catalogue();
         jobs_[place].has_history = true;  // If the leader has another group of this name, that one may.
         jobs_[place].has_history = co_await has_history(source);
-        note.time = co_await resolve(place, source);
+        earlier = co_await resolve_or_earlier(place, source, note.time);
         co_await source.hold(note.time);
         if (ending_.has_come(must_end_first)) moment = co_await Moment::open(source, {note.time});
       });
@@ -194,23 +204,46 @@ class ManyRestore {
     note.volumes = moment->volumes();
     note.position = moment->position();
     const bool is_recalled = recalled_points_.contains(note.point) || jobs_[place].keeps_latest;
-    note.caveats = caveats_of(source, is_recalled ? Point(note.time) : parse_point(note.point), note.time);
+    note.caveats =
+        caveats_of(source, is_recalled ? Point(note.time) : parse_point(note.point), note.time, earlier);
     if (is_recalled) warn_of_earlier_run(source, note);
     co_await copy(place, *moment, note);
     groups_[place].restored = std::move(note);
   }
 
-  Task<Timestamp> resolve(size_t place, Source& source) {
+  // The first answer counts for all groups.
+  Task<Timestamp> shared_time_ago(size_t place, Source& source, Duration ago) {
     const std::string& asked = groups_[place].point;
-    Point point = parse_point(asked);
-    const bool counts_back = std::holds_alternative<Duration>(point);
-    if (const auto* ago = std::get_if<Duration>(&point)) {
-      if (!times_ago_.contains(asked)) {
-        const Timestamp time = co_await time_ago(source, *ago);
-        times_ago_.emplace(asked, time);  // The first answer counts for all.
-      }
-      point = times_ago_.at(asked);
+    if (!times_ago_.contains(asked)) {
+      const Timestamp time = co_await time_ago(source, ago);
+      times_ago_.emplace(asked, time);
     }
+    co_return times_ago_.at(asked);
+  }
+
+  Task<std::optional<EarlierPoint>> resolve_or_earlier(size_t place, Source& source, Timestamp& time) {
+    const Point asked = parse_point(groups_[place].point);
+    EarlierOptions how{.is_allowed = options_.or_earlier};
+    if (const auto* ago = std::get_if<Duration>(&asked); ago != nullptr && how.is_allowed) {
+      try {
+        const Timestamp then = co_await shared_time_ago(place, source, *ago);
+        how.present = then + *ago;
+      } catch (const Error& error) {
+        if (!is_refusal(error)) throw;
+      }
+    }
+    const auto open = [&](Point point) -> Task<> {
+      time = co_await (std::holds_alternative<Resolved>(point) ? resolve_point(source, point)
+                                                               : resolve(place, source));
+    };
+    co_return co_await open_or_earlier(source, asked, how, open);
+  }
+
+  Task<Timestamp> resolve(size_t place, Source& source) {
+    Point point = parse_point(groups_[place].point);
+    const bool counts_back = std::holds_alternative<Duration>(point);
+    if (const auto* ago = std::get_if<Duration>(&point))
+      point = co_await shared_time_ago(place, source, *ago);
     Job& job = jobs_[place];
     job.keeps_latest = false;
     const GroupId group = (co_await source.catalogue())->group.id;

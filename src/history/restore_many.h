@@ -28,6 +28,7 @@ struct ManyOptions {
   uint64_t memory = 0;            // For what has been unpacked and not written.
   std::vector<std::string> given_up;
   bool accepts_unproven = false;
+  bool or_earlier = false;  // A group whose point is refused takes the last exact one before it.
   std::function<void(uint64_t done, uint64_t total)> progress;  // Groups that are not open yet count in full.
 };
 

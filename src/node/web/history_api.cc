@@ -8,8 +8,8 @@
 
 #include "base/util/units.h"
 #include "history/activity_json.h"
+#include "history/earlier_point.h"
 #include "history/moment.h"
-#include "history/point.h"
 #include "node/admin/report.h"
 #include "protocol/access_messages.h"
 #include "protocol/read_runs.h"
@@ -29,10 +29,10 @@ Point point_of(const WebRequest& request) {
   return has_form_of_time(at) ? parse_time(at, request.parameter("zone")) : parse_point(at);
 }
 
-bool accepts_unproven(const WebRequest& request) {
-  const std::string word = request.query.contains("unproven") ? request.parameter("unproven") : "false";
+bool is_set(const WebRequest& request, const std::string& flag) {
+  const std::string word = request.query.contains(flag) ? request.parameter(flag) : "false";
   if (word != "true" && word != "false")
-    throw Error(ErrorCode::kUsage, "unproven is true or false, not {:?}", word);
+    throw Error(ErrorCode::kUsage, "{} is true or false, not {:?}", flag, word);
   return word == "true";
 }
 
@@ -76,9 +76,15 @@ struct HistoryApi::Reading {
 
   Task<> open(const WebRequest& request) {
     const Point point = point_of(request);
-    if (accepts_unproven(request)) source->accept_unproven();
-    const Timestamp time = co_await resolve_point(*source, point);
-    caveats = caveats_of(*source, point, time);
+    const EarlierOptions how{.is_allowed = is_set(request, "or_earlier")};
+    if (is_set(request, "unproven")) {
+      if (how.is_allowed) throw Error(ErrorCode::kUsage, "or_earlier excludes unproven");
+      source->accept_unproven();
+    }
+    Timestamp time;
+    const auto resolve = [&](Point one) -> Task<> { time = co_await resolve_point(*source, one); };
+    const auto earlier = co_await open_or_earlier(*source, point, how, resolve);
+    caveats = caveats_of(*source, point, time, earlier);
     co_await source->hold(time);
     moment = co_await Moment::open(*source, {time});
   }
@@ -159,6 +165,7 @@ Task<WebResponse> HistoryApi::point(std::string group, const WebRequest& request
                            {"position", reading->moment->position().value},
                            {"volumes", volumes},
                            {"unproven", reading->caveats.is_unproven},
+                           {"earlier", reading->caveats.is_held_back},
                            {"warnings", reading->caveats.warnings}});
 }
 
@@ -198,9 +205,11 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
   if (request.headers.contains("if-range") && request.header("if-range") != response.headers["etag"])
     range.reset();
   if (range) {
-    // Ranges of `latest` or `-15m` would each be of another moment, and add up to a torn image.
-    if (const Point at = point_of(request);
-        std::holds_alternative<Latest>(at) || std::holds_alternative<Duration>(at)) {
+    // Ranges of `latest`, `-15m` or an earlier point could each be of another moment, and add up to a torn
+    // image.
+    if (const Point at = point_of(request); std::holds_alternative<Latest>(at) ||
+                                            std::holds_alternative<Duration>(at) ||
+                                            is_set(request, "or_earlier")) {
       throw Error(ErrorCode::kUsage, "to read ranges, name a fixed point such as at={}", time);
     }
     if (range->length == 0) co_return WebResponse{416, {{"content-range", fmt::format("bytes */{}", size)}}};

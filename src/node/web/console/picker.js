@@ -56,7 +56,18 @@ export function picker(name, session, onPicked) {
 
   function refusal(message, point) {
     const part = (text, index) => (index % 2 && Date.parse(text) !== Date.parse(point) ? html("button", { onclick: () => pick(text) }, text) : text);
-    return [html("p", { class: "bad" }, message.split(UTC_TIME).map(part))];
+    const reason = html("p", { class: "bad" }, message.split(UTC_TIME).map(part));
+    if (!message.includes("--or-earlier")) return [reason];
+    return [reason, html("button", { id: "earlier", onclick: () => pickEarlier(point) }, "Take the last exact point before it")];
+  }
+
+  // Its position names it if its time cannot.
+  async function pickEarlier(point) {
+    const turn = ++asked;
+    const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+    const found = await call(["groups", name, "point"], { at: point, zone, or_earlier: "true" }).catch(() => null);
+    const named = found && (await call(["groups", name, "point"], { at: found.time }).then(() => found.time, () => `position:${found.position}`));
+    if (turn === asked) pick(named ?? point);
   }
 
   // The node reads the point, so that the console and the commands agree on what a time is.
