@@ -223,6 +223,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [from-of-a-retired-volume-tears-its-group](bugs/from-of-a-retired-volume-tears-its-group.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | Fixed |

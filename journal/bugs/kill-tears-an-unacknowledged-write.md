@@ -29,12 +29,19 @@ It costs such a write up to two reads of the disk, which a batch makes all at on
 A write of over 2 MiB was still divided, since an aligned copy of 32 MiB for each batch took too much memory. But no copy is needed: the NBD server maps the memory of such a request, so it is aligned already, and now goes to the kernel in one call.
 One that is not whole blocks was copied anyway, and that copy is now aligned. `test_memory_stays_bounded_under_the_largest_requests` keeps its bound.
 
+## One call can be cut too
+
+A model tester showed that the kernel does interrupt one direct write. It looks for a fatal signal, by our reading, each time that it maps another extent. On ext4, a plain `pwrite` of 32 MiB with `O_DIRECT` was torn by 2 of 30 kills.
+Through a splitter, 1 of 37 kills tore a write to a dense file. In a file with a hole in every other block, a write of 8 MiB was torn in both runs, and one of 1 MiB by none of ten kills.
+The tests below kill only once the first byte can be read, which is too late. `wrong/kill-tears-a-write-across-extents.py` kills when the file's time changes.
+
 ## What is left
 
 | Still in part | Why |
 | --- | --- |
 | Any write at a power cut | A disk writes only a sector whole |
 | A write that reaches a file's last block, if that is not whole, or on a file system other than ext4, XFS and btrfs | It goes through the cache, and the kernel ends a killed process's write between two pages |
+| A write across a file's extents | The kernel ends a killed process's direct write between two of them |
 | A zeroing that a device or a file system cannot make in one call | Writing its zeros in one call would fill a thin disk, and no call writes the 4 GiB that it may cover |
 
 ## Why no design could mend the rest
