@@ -24,6 +24,13 @@ bool is_behind(const VolumeState& volume, const OriginChange& change) {
   return volume.phase != VolumePhase::kFirstCopy && volume.written_at > change.time;
 }
 
+// The log would not know yet. A splitter that is in touch vouches twice a second.
+bool may_be_written_alone(const GroupState& state, const VolumeState& volume) {
+  constexpr Duration kVouchesWithin = 3s;
+  return volume.phase != VolumePhase::kFirstCopy && volume.vouched_until &&
+         (volume.may_start_alone || *volume.vouched_until < state.time - kVouchesWithin);
+}
+
 // If not, its volumes only go on from where they were, and nothing can mix.
 bool takes_back(const GroupState& state, const OriginChange& change) {
   return std::ranges::any_of(change.volumes, [&](const std::string& name) {
@@ -54,10 +61,16 @@ std::vector<const VolumeState*> left_behind(const GroupState& state, const Attac
   std::vector<const VolumeState*> found;
   if (!change.is_of_group || follows) return found;
   const uint64_t splitter = splitter_of(attach);
+  // Then a volume that went back to the same point before is no part of this change.
+  const bool is_new_step_back = own == nullptr && takes_back(state, change);
   for (const auto& [id, volume] : state.volumes) {
     const AwaitedDisk* part = part_in(state, change, volume.name);
-    if (is_behind(volume, change) && volume.disk.origin != change.position && volume.splitter != splitter &&
-        (part == nullptr || part->named_with.empty()) && std::ranges::count(change.volumes, volume.name) == 0)
+    const bool has_gone_back =
+        volume.disk.origin == change.position && !(is_new_step_back && volume.disk.is_written);
+    const bool may_differ = (is_behind(volume, change) && !has_gone_back) ||
+                            (is_new_step_back && may_be_written_alone(state, volume));
+    if (may_differ && volume.splitter != splitter && (part == nullptr || part->named_with.empty()) &&
+        std::ranges::count(change.volumes, volume.name) == 0)
       found.push_back(&volume);
   }
   return found;

@@ -66,14 +66,19 @@ TEST(WithEtcd, AMomentThatWasCalledExactIsAGapOnceEveryDiskHasForgottenIt) {
   });
 }
 
-TEST(WithoutEtcd, AMomentThatEveryDiskHasForgottenIsRefused) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost host(estate);
-    const Given served = co_await serve_and_restart(estate, host, false, true);
-    EXPECT_THAT(served.caveats.warnings, testing::IsEmpty());
-    co_await sleep_for(1min);
-    EXPECT_EQ(co_await failure_of(caveats_at(estate, served.time)), ErrorCode::kInGap);
-  });
+// With `forgets` this is a limit: it leaves the same disks as a kill of everything with no such write, whose
+// times must restore.
+TEST(WithoutEtcd, AMomentOutlastsAKillOfEverythingAndIsWholeEvenIfEveryDiskHasForgottenIt) {
+  for (const bool forgets : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      const Given served = co_await serve_and_restart(estate, host, false, forgets);
+      EXPECT_THAT(served.caveats.warnings, testing::IsEmpty());
+      co_await sleep_for(1min);
+      const Bytes before = co_await estate.restore(served.before);
+      EXPECT_TRUE(co_await estate.restore(served.time) == (forgets ? before : served.content));
+    });
+  }
 }
 
 TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdOrEveryHostHasSpoken) {

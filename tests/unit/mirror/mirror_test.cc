@@ -733,6 +733,40 @@ TEST(Mirror, ALateDeletionMissesAnObjectThatIsNeededAgain) {
   });
 }
 
+// The trigger is that the store gets the mirror's deletions of packs a second time, after a short
+// --delete-after.
+TEST(KnownIssue, ALateDeletionHitsAPackThatAMirrorHasCopiedAgain) {
+  expect_known_issue("is not served", [](bool has_trigger) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await site.create("g");
+      const KnownPoint early = co_await site.fill("g", 1);
+      co_await site.fill("g", 2);
+      sim::SimStore past(world);
+      past.objects() = store.objects();
+      sim::SimStore second(world);
+      EXPECT_EQ(co_await mirror_once(store, second), "");
+      std::vector<std::string> deleted;
+      second.observe([&](const std::string& key, const std::optional<Bytes>& content) {
+        if (!content && key.starts_with("packs/")) deleted.push_back(key);
+      });
+      co_await shorten_retention(site);
+      co_await site.ship("g");
+      co_await site.collect();
+      for (const auto& [name, machine] : site.machines) site.kill(name);
+      EXPECT_EQ(co_await mirror_for_long(store, second), "");
+      second.observe({});
+
+      Site adopter(world, past);
+      co_await sleep_for(3s);
+      co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
+      EXPECT_EQ(co_await mirror_once(past, second), "");
+      if (!has_trigger) deleted.clear();
+      for (const std::string& key : deleted) second.objects().erase(key);
+      EXPECT_TRUE(co_await is_served(second, early)) << "a point that the mirror lists is not served";
+    });
+  });
+}
+
 TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
   simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await site.create("g", {});

@@ -73,6 +73,45 @@ TEST(OriginChange, ItIsRefusedWhileAnotherHostsOldSplitterRunsAndNamesTheWayOn) 
   }
 }
 
+TEST(OriginChange, AVolumeThatWentBackToThePointBeforeAndWasWrittenAgainMustGoBackAgain) {
+  with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+    const Images then = co_await work_past_a_bookmark(estate, hosts);
+    for (TestHost* host : {&hosts.one, &hosts.other}) {
+      co_await host->stop();
+      go_back(estate, *host, {});
+    }
+    co_await hosts.protect();
+    co_await sleep_for(10s);
+    co_await hosts.scribble();
+    co_await hosts.one.stop();
+    TestHost again(estate, kMiB / 4);
+    go_back(estate, again, Bytes(std::string(then.at("v").size(), '\0')));
+    again.options.fills = true;
+    std::string refusal;
+    again.options.on_failure = [&](auto&, std::string_view reason) { refusal = reason; };
+    co_await expect_refused(again);
+    EXPECT_THAT(refusal, testing::HasSubstr("Stop that splitter first"));
+  });
+}
+
+TEST(OriginChange, AHostThatWritesAloneMustFollowToo) {
+  const auto story = [&](Estate& estate, TwoHosts& hosts) -> Task<> {
+    co_await hosts.scribble();
+    co_await bookmark(estate, "then");
+    co_await hosts.one.scribble(5);
+    hosts.other.cut_off();
+    co_await hosts.other.scribble(1);
+    co_await hosts.one.stop();
+    co_await sleep_for(4s);
+    go_back(estate, hosts.one, {});
+    co_await hosts.one.start();
+    estate.network.heal();
+    co_await sleep_for(1min);
+    EXPECT_FALSE(co_await hosts.history_at((co_await estate.state()).time - 5s));
+  };
+  with_two_hosts(story, {.on_overload = OverloadPolicy::kGap, .max_stall = 2s});
+}
+
 TEST(OriginChange, AnOldDiskEndsNoWaitUntilAnOperatorChoosesIt) {
   with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
     const Images then = co_await work_past_a_bookmark(estate, hosts);
