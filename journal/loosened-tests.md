@@ -739,3 +739,12 @@ These changes had no entry either.
 | The simulator's nodes run 12 s longer before the store alone is judged | No assertion changed, and a new judge needs that time |
 | The planted bug `overwrite-a-range-unchecked` became `pass-a-range-that-differs`, and the tests of a verified disk are gone | They follow from one rule for every `--from` disk |
 | `test_a_point_from_before_a_retirement...` and `HalfFilled.AMapWhoseLastEntry...` have more faults | Stricter |
+
+## A moment that every disk has forgotten
+
+`WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` restored a moment while etcd was down, put every journal, the state directory and the primary back to before its write, and demanded a refusal. That came from a rule
+which refused the time after every kill of hosts and nodes together, and those times must restore. The two histories leave the same disks, so no rule gives both.
+
+**This is weaker, on purpose.** The test now demands the served bytes when nothing was forgotten, and exactly the moment before the write when everything was. The limit says so. With etcd up, the refusal is still demanded. Not yet checked.
+
+The other way out is to give no unshipped moment while etcd is down. That refuses sound moments after one fault, to guard against five disks that lie at once.

@@ -1,6 +1,6 @@
 # A mirror neither scrubbed nor locked
 
-Found by a model tester, in the manual, which admitted it. **State:** fixed.
+Found by a model tester, in the manual, which admitted it. **State:** fixed in part.
 
 ## How it showed
 
@@ -51,3 +51,8 @@ The keys go into the mirror's note before they are deleted. For 40 minutes an up
 This rests on the store: one that carries out a deletion after its signature has expired is destroying an object unasked. The next audit then copies it again, as after any such loss.
 
 `Mirror.ALateDeletionMissesAnObjectThatIsNeededAgain` repeats each deletion after 30 minutes, across a restart. The cost is one note for each 1,000 deletions, and a rare lag of up to 40 minutes.
+
+## What is left
+
+A model reader saw that the wait before a deleted key is used again ends with `--delete-after`. So with under 30 minutes, a late deletion still hits a pack that was copied again. The default is three days.
+Always waiting 40 minutes would close it, but would hold a group of such a mirror that long. A new key for the new copy would close it with no wait, and needs a change of format.

@@ -11,7 +11,7 @@ Right: a moment inside a bypass is refused. CONTROL=1 leaves the step out.
 import os
 import time
 
-from case_lab import Lab, MiB, main, sh, stamp
+from case_lab import Lab, MiB, main, sh
 
 
 STEP = 0 if os.environ.get("CONTROL") else 25
@@ -37,7 +37,7 @@ def scenario():
         made = lab.varve("bookmark", "create", "g", "after", check=False)
         if made.returncode:
             assert "may have acknowledged writes in a bypass" in made.stderr, made.stderr
-            lab.varve("bookmark", "create", "g", "after", "--at", stamp(time.time_ns() - STEP * 10**9), "--unproven")
+            lab.varve("bookmark", "create", "g", "after", "--at", lab.show("g")["time"], "--unproven")
 
         def is_wrong(from_store=False):
             code, images = lab.restore("g@after", from_store)

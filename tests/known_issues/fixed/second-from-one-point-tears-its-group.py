@@ -11,7 +11,7 @@ import json
 import os
 import shutil
 
-from case_lab import Lab, main, say
+from case_lab import Lab, main
 
 
 @main
