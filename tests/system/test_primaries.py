@@ -113,7 +113,7 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     down = shared_lab.bookmark(group, "down", "--pin")
     time.sleep(4)  # Until then, the file's time could be the splitter's own work.
     shared_lab.varve("restore", good, "--onto", f"v={primary}", "--yes")
-    meanwhile = shared_lab.bookmark(group, "meanwhile")
+    meanwhile = Point.at(group, time.time_ns())
     host.start()
     assert host.client(f"{group}/v").pread(4, UNSAMPLED) == b"good"
     assert_gap_at(shared_lab, meanwhile, primary)
@@ -150,7 +150,7 @@ def test_a_restore_onto_the_primary_just_after_a_crash_stands(shared_lab, protec
     save(host, b"evil", UNSAMPLED)
     host.kill()
     shared_lab.varve("restore", good, "--onto", f"v={primary}", "--yes")
-    meanwhile = shared_lab.bookmark(group, "meanwhile")
+    meanwhile = Point.at(group, time.time_ns())
     host.start()
     assert host.client(f"{group}/v").pread(4, UNSAMPLED) == b"good"
     shared_lab.wait(group, "protected")

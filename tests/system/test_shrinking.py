@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from lab.harness.mounts import CAN_MOUNT
 from lab.harness.programs import MiB
 
 
@@ -26,10 +27,16 @@ def test_not_while_another_host_of_the_group_is_away(lab, policy):
     assert (lab.restore(before) / "a.img").read_bytes()[15 * MiB :].startswith(b"at the end")
 
 
+@pytest.mark.skipif(not CAN_MOUNT, reason="a namespace needs root")
 def test_not_while_the_store_cannot_give_back_what_is_cut_off(lab, bucket_of):
     lab.set_store(errors=0, list_delay="0s")
     lab.create_group("g")
-    client, data = lab.protect("g/v").client("g/v"), os.urandom(MiB)
+    host = lab.protect("g/v")
+    # Beside a process that it cannot look into, a splitter compares first, which stores the bytes again.
+    host.stop()
+    host.command[:0] = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    host.start()
+    client, data = host.client("g/v"), os.urandom(MiB)
     client.pwrite(data, 15 * MiB)
     client.shutdown()
     lab.wait("g", "shipped")

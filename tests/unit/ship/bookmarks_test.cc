@@ -5,6 +5,12 @@
 namespace varve::rig {
 namespace {
 
+// The rig's host vouches for a new leader's log only when it writes, and no bookmark is made before.
+Task<> fail_over(Site& site) {
+  site.kill(co_await site.leader("g"));
+  co_await site.write("g", 0, "x");
+}
+
 TEST(Bookmarks, ANameThatIsUsedAgainNeverGivesItsOldMomentFromTheStore) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
@@ -39,7 +45,7 @@ TEST(Bookmarks, ANameIsNotFreeWhileEitherCatalogueThatTheStoreMayShowHasIt) {
         if (is_in_the_stuck_one) co_await sleep_for(4s);
         co_await ask(DeleteBookmarkRequest{.name = "b", .token = 1});
         co_await sleep_for(4s);
-        if (leader_dies) site.kill(co_await site.leader("g"));
+        if (leader_dies) co_await fail_over(site);
         EXPECT_EQ(co_await failure_of(ask(CreateBookmarkRequest{.name = "b", .token = 5})),
                   ErrorCode::kUnavailable)
             << is_in_the_stuck_one << leader_dies;
@@ -165,7 +171,7 @@ TEST(Bookmarks, EveryRequestIsSafeToRepeat) {
     const auto ask = [&](auto request) { return site.admin.call_leader("g", request, kPatience); };
     const CreateBookmarkRequest create{.name = "b", .pinned = true, .token = 7};
     const Bookmark made = co_await ask(create);
-    site.kill(co_await site.leader("g"));
+    co_await fail_over(site);
     EXPECT_EQ(co_await ask(create), made);
     EXPECT_EQ(co_await failure_of(ask(CreateBookmarkRequest{.name = "b", .token = 8})), ErrorCode::kExists);
     for (const char* name : {"latest", "a/b", "..", ""})

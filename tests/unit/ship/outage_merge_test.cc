@@ -52,6 +52,9 @@ TEST(OutageMerge, AFloodOfNewGapsCostsNoThinnedPoint) {
 
 TEST(OutageMerge, StretchesOfDoubtAreJoinedOnlyWhereNothingIsKept) {
   GroupState state = with_gaps(0);
+  // The list for single volumes is full of later ones, so each new stretch counts for the whole group.
+  for (Duration far = 1000h; state.unproven_volumes["other"].size() < 2 * kMaxVolumesInGroup; far += 2s)
+    state.unproven_volumes["other"].push_back({at(far), at(far + 1s)});
   std::vector<Timestamp> between;
   const auto add = [&](RecordKind kind, Duration after, uint64_t offset = 0) {
     Record record = make_record(kind, encode(Checked{}));

@@ -1,6 +1,7 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
 #include "host/splitter/overwritten.h"
+#include "node/catalogue/records.h"
 #include "node/log/placement.h"
 #include "unit/splitter/unproven.h"
 
@@ -761,22 +762,25 @@ TEST(Blackout, WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites) {
   });
 }
 
-// The nodes lose writes that are shipped but not yet released, so the host uses their numbers again. Then the
-// release lands and the nodes lose all that followed, so the log ends with the higher count once more.
+// The nodes lose writes whose commit and release are on their way, so the host uses their numbers again. Then
+// those land and the nodes lose all that followed, so the log ends with the higher count once more.
 TEST(Blackout, ALogThatIsBackAtItsOldCountRefusesOnlyAClone) {
   at_site([](Site& site) -> Task<> {
     Estate& estate = site.estate;
     const auto describe = [&] {
       return estate.admin.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 30s);
     };
-    const std::string key = released_key((co_await describe()).group.id);
+    const std::array keys = {released_key((co_await describe()).group.id), catalogue_key("g")};
     const auto etcd = estate.etcd.attach("admin");
-    const auto release = [&](const GroupState& state) {
-      return etcd->commit({.changes = {{key, encode(state)}}});
+    const auto as_now = [&]() -> Task<KvTransaction> {
+      KvTransaction back;
+      for (const std::string& key : keys)
+        back.changes.push_back({key, (co_await etcd->get(key)).value().value});
+      co_return back;
     };
     co_await estate.ship();
     co_await sleep_for(1s);
-    const GroupState early = (co_await load<GroupState>(*etcd, key)).value;
+    const KvTransaction early = co_await as_now();
     site.copy_disks(false);
     co_await site.host.scribble(100);
     TestHost clone(estate);
@@ -786,17 +790,17 @@ TEST(Blackout, ALogThatIsBackAtItsOldCountRefusesOnlyAClone) {
     co_await sleep_for(1s);
     co_await estate.ship();
     co_await sleep_for(1s);
-    const GroupState late = (co_await load<GroupState>(*etcd, key)).value;
+    const KvTransaction late = co_await as_now();
 
     estate.store.faults().down = true;
-    co_await release(early);
+    co_await etcd->commit(early);
     co_await site.restart_nodes();
     co_await site.write(kFirst);
     co_await sleep_for(1s);
     const WriteId recounted = (co_await describe()).state.last_write;
 
     site.host.power_cut();
-    co_await release(late);
+    co_await etcd->commit(late);
     co_await site.restart_nodes();
     estate.store.faults().down = false;
     EXPECT_GT((co_await describe()).state.noted, recounted);
