@@ -33,6 +33,8 @@ This was the hard part, since a journal's trims are not durable. After any resta
 Two orders matter, and both were wrong in the first draft. A node must read the released state *before* the placement, and a leader must trim only as far as the release that it has just committed.
 Positions jump after a loss, so a newer release beside an older placement would trim exactly the records that were cut off.
 
+A later reading found that the repair of a span, or an epoch's tail, overwrites a silent copy's saved writes with a reverted leader's own records. Refusing that copy would leave the span on one node, and uploading first would make a failover wait for the store. So the displaced writes move to another stream of the same journal.
+
 A dropped batch keeps its key in etcd. Otherwise the next restart would store it again.
 
 ## Cost

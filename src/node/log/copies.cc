@@ -4,6 +4,7 @@
 
 #include "node/log/epoch_ends.h"
 #include "node/log/successors.h"
+#include "stored/format/strays.h"
 
 namespace varve {
 namespace {
@@ -24,6 +25,37 @@ void verify(std::span<const Record> records) {
 bool follow_from(LogMark end, std::span<const Record> records) {
   return std::ranges::all_of(
       records, [&](const Record& record) { return record.may_follow(std::exchange(end, record.mark())); });
+}
+
+// Whether all that the stream has at those positions is known to be the same.
+Task<bool> continues(Copies& copies, const Journal& journal, StreamId stream,
+                     std::span<const Record> records) {
+  const auto held = journal.streams().find(stream);
+  if (held == journal.streams().end() || held->second.last < records.front().position ||
+      held->second.first > records.back().position)
+    co_return true;
+  const Record& last =
+      records[std::min(held->second.last, records.back().position) - records.front().position];
+  co_return co_await copies.handle(HoldsRequest{stream, last.position, last.mark()});
+}
+
+// A leader that has gone back may have ended the epoch with records of its own, where this node has saved
+// writes.
+Task<std::vector<Record>> displaced_writes(Journal& journal, StreamId stream,
+                                           std::span<const Record> records) {
+  std::vector<Record> writes;
+  for (size_t next = 0; next < records.size();) {
+    try {
+      for (Record& held : co_await journal.read(stream, records[next].position, kMiB)) {
+        if (next == records.size()) break;
+        const LogMark other = records[next++].mark();
+        if (held.mark().contradicts(other) && is_of_application(held)) writes.push_back(std::move(held));
+      }
+    } catch (const Error&) {
+      ++next;
+    }
+  }
+  co_return writes;
 }
 
 }  // namespace
@@ -343,6 +375,12 @@ Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records, Jou
   if (records.empty() ||
       co_await handle(HoldsRequest{stream, records.front().position, records.back().mark()}))
     co_return;
+  if (!co_await continues(*this, journal_, stream, records)) {
+    // No log has the next tag, so that stream is swept like any that the placement does not know.
+    const StreamId aside{stream.group, Epoch{stream.epoch.value + 1}};
+    for (Record& write : co_await displaced_writes(journal_, stream, records))
+      co_await journal_.fill_in(aside, {std::move(write)}, room);
+  }
   intake_.add_stored(footprint_of(records));
   co_await journal_.fill_in(stream, std::move(records), room);
 }

@@ -4,7 +4,7 @@
 #include "node/admin/report.h"
 #include "node/collect/jobs.h"
 #include "node/journal/journal.h"
-#include "node/log/placement.h"
+#include "node/log/peer_messages.h"
 #include "protocol/attachment.h"
 #include "protocol/stray_messages.h"
 #include "world/rescued.h"
@@ -59,7 +59,7 @@ struct SilentCopy {
     before = host.primary->content();
     saved = before.text();
     log = co_await status_of(estate);
-    const StreamId stream{log.group.id, (co_await placement()).open.epoch};
+    stream = {log.group.id, (co_await placement()).open.epoch};
     const std::vector<NodeName> silent(log.copies.begin(), log.copies.end() - 1);
     for (const NodeName& node : silent) estate.machines.at(node).node.reset();
 
@@ -136,6 +136,7 @@ struct SilentCopy {
   RpcClient rpc{*network};
   ClusterClient client{rpc, Estate::seeds()};
   LogStatus log;
+  StreamId stream;
   Bytes before;
   std::string saved;
 };
@@ -199,6 +200,27 @@ TEST(Rescue, GivesThemAfterALaterEpochHasLostEveryCopy) {
       if (name != story.log.leader) machine.journal.wipe();
       co_await estate.start_node(name);
     }
+    co_await sleep_for(90s);
+    co_await story.expect_all_back();
+  });
+}
+
+TEST(Rescue, GivesThoseThatACopyOfAnotherLogsSpanHasDisplaced) {
+  tell([](SilentCopy& story, Estate& estate) -> Task<> {
+    co_await story.begin();
+    co_await story.report_loss();
+    estate.store.faults().down = true;
+    co_await estate.start_node(story.log.leader);
+    StoreRequest copy{story.stream};
+    for (LogMark last = story.log.state.mark(); copy.records.size() < 3; last = copy.records.back().mark()) {
+      Record& tick = copy.records.emplace_back(make_record(RecordKind::kTick));
+      tick.position = last.position + 1;
+      tick.hash = tick.hash_after(last.hash);
+    }
+    const auto network = estate.network.attach({Role::kNode, "other"});
+    RpcClient rpc(*network);
+    co_await rpc.call(story.log.leader + ":1", copy, 5s);
+    estate.store.faults().down = false;
     co_await sleep_for(90s);
     co_await story.expect_all_back();
   });
