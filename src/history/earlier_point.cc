@@ -41,7 +41,7 @@ Task<Timestamp> last_time_until(Source& source, Position position, GroupState st
   try {
     co_return (co_await last_change(source, {.position = position})).time;
   } catch (const Error& error) {
-    if (!is_refusal(error)) throw;
+    if (!refuses_point(error)) throw;
   }
   std::vector<Timestamp> times = kept.points;
   for (const Outage& gap : state.gaps) {
@@ -113,7 +113,7 @@ Task<Error> with_advice(Source& source, Point point, Error refusal) {
 
 }  // namespace
 
-bool is_refusal(const Error& error) {
+bool refuses_point(const Error& error) {
   return error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained;
 }
 
@@ -130,7 +130,7 @@ Task<std::optional<EarlierPoint>> open_or_earlier(Source& source, Point point, E
     co_await open(point);
     co_return std::nullopt;
   } catch (const Error& error) {
-    if (!is_refusal(error) || source.accepts_unproven()) throw;
+    if (!refuses_point(error) || source.accepts_unproven()) throw;
     refusal = error;
   }
   if (!options.is_allowed) {
@@ -145,7 +145,7 @@ Task<std::optional<EarlierPoint>> open_or_earlier(Source& source, Point point, E
     try {
       co_await open(Resolved{*time});
     } catch (const Error& error) {
-      if (!is_refusal(error)) throw;
+      if (!refuses_point(error)) throw;
       continue;
     }
     const EarlierPoint earlier{

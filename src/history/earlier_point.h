@@ -16,7 +16,7 @@ struct EarlierOptions {
 };
 
 // Whether it says that a point is not given, and nothing about the way to the history.
-bool is_refusal(const Error& error);
+bool refuses_point(const Error& error);
 
 // Calls `open` with `point`, which must resolve it. If that is refused and an earlier point is allowed, calls
 // it with the last exact point before, as Resolved, and returns that one. Otherwise the refusal is thrown,

@@ -229,7 +229,7 @@ class ManyRestore {
         const Timestamp then = co_await shared_time_ago(place, source, *ago);
         how.present = then + *ago;
       } catch (const Error& error) {
-        if (!is_refusal(error)) throw;
+        if (!refuses_point(error)) throw;
       }
     }
     const auto open = [&](Point point) -> Task<> {
