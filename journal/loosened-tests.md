@@ -699,7 +699,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `WrongDisk.*`, `Origin.AWrongByte...`, `Comparison.OfAnotherDisk...` and `test_a_large_disk_is_checked...` want the point's bytes and no gap, where they wanted an I/O error and a gap. A difference is asked of the splitter, and a restore mends it | Follows [the rule](checked-reads.md#one-rule-for-every-disk). They now also ask that the disk's own byte stays | Stricter |
 | `WrongDisk.AConsentFreesAReadInABypass...` is gone, and the one for a `gap` group no longer wants a later verdict. Nor does the case `way-back-follows-a-lone-read...`, which asks instead that the moment with the wrong bytes is refused | A consent now ends the check. The read must still be inside a gap | As strict. The first follows from the removed bypass at a start, and the case now demands a refusal |
 | `Origin.ACheckThatNeverEnded...` and two `Check` tests want exact moments, where they wanted unproven ones. What history has lost is read from the disk only with consent | The same rule | Stricter |
-| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | A loosening: L5. Since mended as L5 asks, and not yet checked again |
+| `Check.ItOutlastsAStateDirectoryThatTakesNoWrites` wants the write to fail, and reads to stay right. It had wanted it to succeed | **Weaker for the application.** An acknowledged write that the map lacks would now be undone by a crash | A loosening: L5. Since mended as L5 asks, and as strict again |
 | The simulator's mover wants a wrong disk to read as its point, and its moments exact. It overwrites the flaw so that the check ends. A disk that has lost its map may be refused at its start, where it was withheld | Two excuses fewer | Stricter |
 
 ## Strays and rescue
@@ -714,6 +714,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 ## Checked by a model reader: the changes for 0.6.0
 
 The reader wrote none of them, and read the changes to `tests`, `lab`, `bench` and `models` since `6517a7a3`. It ran nothing. Each verdict is in its entry above, and these are the loosenings.
+L4 and L5 have since been mended. L3 has its old test back, as a known issue.
 
 | | Loosening | What would mend it |
 | --- | --- | --- |
@@ -722,6 +723,8 @@ The reader wrote none of them, and read the changes to `tests`, `lab`, `bench` a
 | L3 | Not listed: `Mirror.ALateDeletionMisses...` has a `--delete-after` of an hour, where the old test had 3 minutes. The mirror waits only for the shorter of that and 40 minutes, so by reading the old setting still loses the pack | Wait 40 minutes whatever the setting, and test with the old one |
 | L4 | `clock-step-stretches-a-promise-over-a-bypass` ends at the refused bookmark, so its three restores never run, the kit's among them | Make the bookmark with `--at` and `--unproven`, as the other three do |
 | L5 | `Check.ItOutlastsAStateDirectory...` demanded that a write succeed, and now demands that it fail. The rule forbids answering that write, but not holding it | The write waits until the state directory takes it, and the test demands that it then succeeds |
+| L6 | `WithoutEtcd.AMoment...` lets a time that was served as exact restore later with other bytes. The store works in that test, so it could part the two histories | [A note in the store](bugs/moment-served-without-etcd-can-change.md), and the old test again |
+| L7 | Not listed: `Bookmarks.EveryRequestIsSafeToRepeat` has its host write after the failover, so no request is repeated before the host has vouched | Write after the first repeat, and not before |
 
 These changes had no entry either.
 
@@ -739,12 +742,15 @@ These changes had no entry either.
 | The simulator's nodes run 12 s longer before the store alone is judged | No assertion changed, and a new judge needs that time |
 | The planted bug `overwrite-a-range-unchecked` became `pass-a-range-that-differs`, and the tests of a verified disk are gone | They follow from one rule for every `--from` disk |
 | `test_a_point_from_before_a_retirement...` and `HalfFilled.AMapWhoseLastEntry...` have more faults | Stricter |
+| Two tests in `test_primaries.py` take a time, and no bookmark, beside a dead splitter. `Bookmarks.ANameIsNotFree...` writes after its failover | Such a bookmark is now refused on purpose. The assertions are the same |
+| `test_not_while_the_store_cannot_give_back...` runs its splitter in a namespace, and is skipped without root | As strict with root, and lost without it |
+| `Blackout.ALogThatIsBackAtItsOldCount...` takes the catalogue's key back with the release | As strict. The assertions are the same |
 
 ## A moment that every disk has forgotten
 
 `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` restored a moment while etcd was down, put every journal, the state directory and the primary back to before its write, and demanded a refusal. That came from a rule
 which refused the time after every kill of hosts and nodes together, and those times must restore. The two histories leave the same disks, so no rule gives both.
 
-**This is weaker, on purpose.** The test now demands the served bytes when nothing was forgotten, and exactly the moment before the write when everything was. The limit says so. With etcd up, the refusal is still demanded. Not yet checked.
+**This is weaker, on purpose.** The test now demands the served bytes when nothing was forgotten, and exactly the moment before the write when everything was. The limit says so. With etcd up, the refusal is still demanded. A model reader found a rule that gives both: L6.
 
 The other way out is to give no unshipped moment while etcd is down. That refuses sound moments after one fault, to guard against five disks that lie at once.
