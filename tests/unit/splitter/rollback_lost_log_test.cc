@@ -1,4 +1,5 @@
 // The cluster loses its log during a rollback.
+#include "node/catalogue/records.h"
 #include "rollback_rig.h"
 
 namespace varve::splitter {
@@ -13,13 +14,17 @@ TEST(Rollback, FailsAndLeavesNoPointIfTheLogLosesItBeforeOneHostHasHeard) {
     co_await estate.ship();
     const auto cut = [&]() -> Task<> {
       estate.store.faults().down = true;
+      // One more commit gets into etcd, and would keep the rollback if it came later.
+      co_await failure_of(estate.admin.call_leader("g", WaitShippedRequest{.patience = 1s}, 5s));
       hosts.other.cut_off();
-      co_return;
     };
     Scope fault;
     fault.spawn([&]() -> Task<> {
       while (hosts.one.primary->content() != target.at("v")) co_await sleep_for(10ms);
       co_await sleep_for(500ms);
+      const auto etcd = estate.etcd.attach("admin");
+      EXPECT_FALSE((co_await load<CatalogueRecord>(*etcd, catalogue_key("g")))
+                       .value.catalogue.state.is_rolling_back());
       co_await lose_every_journal(estate);
       estate.network.heal();
     });
