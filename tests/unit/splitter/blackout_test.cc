@@ -136,6 +136,8 @@ TEST(Blackout, ACopyThatEveryJournalLostIsMadeAgainBeforeTheGapEnds) {
 // comparison has got nowhere.
 Task<Timestamp> write_after_a_lost_write(Site& site, bool is_lost) {
   co_await site.write(kFirst);
+  // The splitter remembers a random page of a long write, and its start would find a loss there at once.
+  co_await site.write({kFirst.offset + (4 * kKiB), 100});
   co_await site.estate.ship();
   co_await site.write(kSecond);
   const auto state = site.host.state.take_copy();
