@@ -124,3 +124,34 @@ Now it also does if `latest` is held back and a host has come back from a reboot
 
 In seed 1384 the host of a `gap` group was cut off at 1.50 s, went on alone at 2.37 s, and lost power at 2.69 s and at 5.41 s. The gap runs from 1.49 s, and the moments after it were unproven. So three waits were answered with 1.49 s, and `latest` was that moment.
 The judge took them to promise the moment before the absences, about 1.63 s, which is inside the gap. Now, if that moment falls in a stall that the simulator itself has recorded, a wait promises at least the moment before the stall. The answer can only raise that.
+
+## Six thousand more at `7a430f0c`
+
+Of the seeds from 8200001, 18 failed. A model traced them by reading, and each cause was looked for again at `6517a7a3`.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 8203545 | [A catalogue was read back from an empty store](bugs/catalogue-read-back-from-an-empty-store-is-called-shipped.md) | Fixed |
+| 8201590, 8203463 | [`latest` was dated inside a bypass](bugs/latest-can-be-dated-inside-a-bypass.md) | Fixed, and the judge's excuse is gone |
+| 8200293, 8201050, 8203271, 8203802, 8205081 | [A standby refused its own moment](bugs/standby-refuses-its-own-moment.md) | It had been fixed |
+| 8203158 | [A standby took a date from a fenced cluster](bugs/standby-takes-a-date-from-a-fenced-cluster.md) | The same |
+| 8202499 | [A reverted leader's own write](bugs/reverted-leaders-own-write-opens-a-gap.md), as far as the trace shows | The same |
+| 8205327, 8203341 | The judge's, as in the seeds 20 and 3591 above | The same |
+| 8200858, 8205112 | A host was away while another joined its group, as in 2071 above | The same |
+| 8205065 | [A restarted splitter held its own volumes](bugs/dead-host-holds-a-newcomers-latest.md#a-splitter-that-returns-without-a-volume) | Fixed |
+| 8203648, 8204329 | The judge's. It wanted a fault for an unproven stretch before the group's first point | [The judge is mended](loosened-tests.md#the-simulators-judges-narrowed) |
+| 8202082 | The harness's. The mover filled a disk from a moment of an unfinished comparison | The same |
+
+None of these seeds was replayed with its fix, since they have all shifted. Each of the product's fixed causes has a unit test.
+
+## New seeds, from 9000001
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| `8fa29881` with the first form of the next | 9000001 to 9000400 | None |
+| `bbb20897`, but with the look for a catalogue always last | 9000401 to 9001400 | None |
+| `70bdd12b` with the first form of `afcbd4b9` | 9001401 to about 9001530 | 6, all of [that form](bugs/standby-overwrites-unseen-writes.md) |
+| `86975f8d` with `afcbd4b9` | 9001401 to 9002400 | None |
+| `8faa989b` | 9002401 to about 9003110, where the sweep was stopped | None |
+
+Of the first 2,000 at `41bf4974`, one failed: in 1229 [a pause passed for a step](bugs/paused-machine-mislabels-history.md#a-pause-that-passed-for-a-step). That is fixed.

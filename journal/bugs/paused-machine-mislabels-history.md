@@ -148,6 +148,14 @@ The price: if half of the nodes are out of reach and every copy is then lost, th
 The last three rules refused right times after ordinary failovers, moves and power cuts. Labels are now refused only [if a clock speaks against them](../evidence-against-labels.md). The tests above still pass, since a paused machine's clock is still behind when it answers the seal.
 Copies that are destroyed answer nothing, but what outlives them was shipped. So before a catalogue the leader reads a node that has no copy, and looks at the store's date (`StoreClock.TellsTheCatalogueOfAPauseOfCopiesThatAreCutOff`).
 
+## A pause that passed for a step
+
+In seed 1229 of `41bf4974`, a leader and its host stood still for 3.9 s. One other node restarted meanwhile, and the third was down. The leader labelled a write on waking, and its wall clock was mended 63 ms later, before it had read another.
+No node had run through the pause, so it saw only two clocks that had both stepped. A step leaves earlier labels standing, and the time 3.43 s restored a write of 7.34 s.
+
+Only a node that has kept pace shows that the leader has run. Without one, a step forward now refuses the times since the last round that most nodes bore out, as a pause does. The test is `Log.NorDoesItIfItsHostWasPausedTooAndItsClockIsMendedAtOnce`.
+With a pause of 3 s it passed without the fix, probably since its host, which is not really paused, had left that leader by then. With 300 ms it fails. The seed was not replayed with the fix.
+
 ## Why no design could mend the rest
 
 Two cases are left. In both, the host is paused with the nodes, their machines lose power before another node's clock is heard, and their clocks are right again when they boot.

@@ -435,6 +435,11 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
       judged_lead_ = {};
       if (move < 0s) hosts_.forget();  // A host's greatest offset would outlast its own step.
     }
+    // Only a node that has kept pace shows that this one has run. Otherwise it may have been paused, and its
+    // clock mended since.
+    const bool may_have_paused =
+        move > 0s && (has_parted_ || std::ranges::none_of(round | std::views::values, &Peer::keeps_pace));
+    if (may_have_paused && !has_parted_) confirmed_ = std::min(confirmed_, borne_out_);
     // A label was not off by that much if a copy, which was not paused with us, had it sooner.
     if (witness_ && abs(witness_->answered - witness_->label) < abs(move) / 2 &&
         round.contains(witness_->node)) {
@@ -451,7 +456,7 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
       error_version_ = reading_.version;
       error_after_ = confirmed_;
     }
-    if (has_parted_ && move > 0s) last_pause_ = {borne_out_, time() + move};
+    if (may_have_paused) last_pause_ = {borne_out_, time() + move};
     has_parted_ = false;
     confirmed_ = time() + move;
   }

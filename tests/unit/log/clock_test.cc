@@ -814,6 +814,26 @@ TEST(KnownIssue, PausedMachineMislabelsHistoryIfThePauseIsShorterThanTheWrite) {
   });
 }
 
+TEST(KnownIssue, PausedCopiesThatLosePowerAndBootWithRightClocksMislabelHistory) {
+  expect_known_issue("is labelled -", [](bool are_mended) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      Spells test(cluster);
+      co_await test.begin(5);
+      co_await sleep_for(cluster.world.between(0s, 1s));
+      test.nodes = (co_await cluster.status()).copies;
+      co_await parallel_for(2, 2, [&](size_t part) {
+        sim::Process& process = cluster.machine(test.nodes[part]).process;
+        return part == 0 ? stand_still_with_host(process, 40ms) : stand_still(process, 40ms);
+      });
+      co_await test.write();
+      const Duration mending = are_mended ? 40ms : 0ms;
+      dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(mending);
+      co_await test.restart(mending);
+      co_await test.expect_true_labels(true);
+    });
+  });
+}
+
 TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {
   expect_known_issue("a right time is refused", [](bool is_third_down) {
     with_spells([&](Spells& test) -> Task<> {
@@ -887,6 +907,39 @@ TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {
         co_await test.expect_true_labels();
       },
       4);
+}
+
+// No node has run through the pause, and the clocks never differ in a round. So it looks like a step of both.
+TEST(Log, NorDoesItIfItsHostWasPausedTooAndItsClockIsMendedAtOnce) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        test.cluster.kill("n3");
+        const Timestamp earlier = co_await test.pass();
+        const NodeName leader = (co_await test.cluster.status()).leader;
+        const NodeName follower = leader == "n1" ? "n2" : "n1";
+        sim::Process& paused = test.cluster.machine(leader).process;
+        Scope meanwhile;
+        meanwhile.spawn([&]() -> Task<> {
+          co_await sleep_for(100ms);
+          test.cluster.network.cut(follower, leader);
+          test.cluster.network.cut(leader, follower);
+          test.cluster.kill(follower);
+          co_await test.cluster.start(follower);
+        });
+        co_await stand_still_with_host(paused, 300ms);
+        meanwhile.spawn([&]() -> Task<> {
+          co_await sleep_for(50ms);
+          paused.shift_wall_clock(300ms);
+          dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(300ms);
+          test.cluster.network.heal();
+        });
+        co_await test.write();
+        co_await meanwhile.join();
+        const Timestamp later = co_await test.pass();
+        for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+        co_await test.expect_true_labels(true);
+      },
+      8);
 }
 
 TEST(Log, APausedFollowerAndAStalledLeaderCostNoTimeForGood) {
