@@ -49,7 +49,7 @@ def crash_and_compare(
         lab.wait("g", "protected")
         images = lab.restore("g@latest")
         wrong = sum((images / f"{v[2:]}.img").read_bytes() != lab.primary(v).read_bytes() for v in volumes)
-        score.add("wrong restores", wrong, most=0)
+        score.add_errors("wrong restores", wrong)
         score.add("gaps", len(lab.group("g")["gaps"]), most=0)
     return score
 

@@ -20,6 +20,7 @@ FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
 NEED_NOT_OPEN = {
     "strays/GROUP/FIRST-LAST-TAG",  # stored_strays_test.cc holds one, and opens it.
+    "GROUP@VOLUME.pending-kept-OFFSET-SUM",  # Plain bytes for an operator, which no program reads.
     "doctor/verify",  # Its uploads are never completed.
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
