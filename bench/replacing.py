@@ -50,8 +50,8 @@ def measure(lab: Lab, score: Scorecard, volumes: int, rate: str, rounds: int) ->
     score.add(f"{volumes} volumes: longest delay, median round", float(np.median(delays)), "ms")
     score.add(f"{volumes} volumes: longest delay, worst round", max(delays), "ms", most=1000)
     score.add_errors(f"{volumes} volumes: failed writes", int((writes["outcome"] != ACKNOWLEDGED).sum()))
-    score.add(
-        f"{volumes} volumes: lost pages", sum(client.pread(4096, 0) != page for client in clients), most=0
+    score.add_errors(
+        f"{volumes} volumes: lost pages", sum(client.pread(4096, 0) != page for client in clients)
     )
     score.add_errors(f"{volumes} volumes: gaps", sum(len(lab.group(group)["gaps"]) for group in groups))
     score.add(f"{volumes} volumes: memory", peak_memory(host.pid) / 1e6, "MB", most=128)

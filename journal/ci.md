@@ -75,3 +75,51 @@ The same commit, `bbe55064`, then ran beside eight other workers, at a load of 2
 
 Two shards of the unit tests ran into their 3,000 s, since they yield to everything else. At a normal priority they passed, in 18 minutes at a load of 170. On a nearly idle machine all unit tests take about 15 minutes.
 Four tests of MinIO had taken 45 to 80 s each. They were waiting for DNS to answer for a name under `localhost`.
+
+## A verdict that can be trusted
+
+CI had refused three submissions in a row. It printed nothing for half an hour, one stage's failure ended the run, and some tests failed by chance.
+
+| Change | What it gained |
+| --- | --- |
+| Stages run side by side, each with its own log, and only a failed build ends the run | Each failure is named at once, and again last. Tried on stand-ins for the stages |
+| The promise checker restores up to 48 points at once | 437 points took 47 s, optimised. There is no figure for 12 at once under the same load |
+| 16 workers for the system tests, where there were 12, and the slow files first | Not measured. Without the shares they need 13,500 s of a worker, mostly in waiting. Ten workers took 18 GB while the benchmarks ran |
+| A test that times out interrupts its programs, stops its labs and keeps only logs | 5 GB and 15 processes for a share |
+| A short run fails on wrong or lost data, whatever the benchmark calls it | Six more benchmarks could pass with it |
+
+The first share took 13 minutes, optimised, at a load of about 90: 3.5 for the faults, 1.7 for the judge, 2.8 for five rollbacks, 2.5 to heal the store, and 1.7 for the adoption.
+
+### What was tried and left
+
+| | Result |
+| --- | --- |
+| A quicker `check --read-data` on a damaged store | We found no one slow step. One pass over 640 MB took 17 s from the store alone, of which about 5 were the damage. The cluster made about five, since each repair uncovers more, and each reads everything again. Reading only what is new would save about a minute. Not built |
+| clang-tidy on batches | Parsing is 45% of its time in three files, and only it proves that each file compiles alone. So at most a quarter would be saved. Not built |
+| `malloc_context_size=4` under AddressSanitizer | 15% less for three unit tests, but reports lose their stacks. Not kept |
+| `detect_stack_use_after_return=0` | 20% less, but it drops a check. Not kept |
+| Counting further back in `test_a_restore_of_many_groups_does_not_count_back...` | It then failed, we think since that time lies before the group. Not kept, so it still needs a start within 2 s |
+
+### The runs
+
+All ran beside seven other workers, at a load of 60 to 180, and on the `dev` build unless said. None is a whole `.ci/run`.
+
+| Commit | Run | Failures, and their causes |
+| --- | --- | --- |
+| `6517a7a3` | AddressSanitizer's build in batches, stopped after the programs, 11 suites and the fuzzer. Each fuzz target for 3 s | None |
+| `6517a7a3` | Share 0, optimised | None |
+| `402c0f70` | 2,000 seeds | None |
+| `402c0f70` | Unit tests | Stopped by hand, for a newer commit |
+| `6f8bbe33` | `EtcdTest.GoesOnWithoutAnyOneMember`, 195 times | Six. SIGSTOP had not yet stopped the leader when it answered the next read. With a wait for that, none of 120 failed |
+| `6f8bbe33` | `EtcdTest.AWatchBreaks...`, in six loops | Each hung, of [a bug](bugs/watch-outlives-its-members-quorum.md) |
+| `6f8bbe33` | System tests without the shares: 749 passed | Two new tests of the harness did not find their fixtures from another folder. Two of `test_deploy.py` lacked a build folder in our copy. And the test of memory, below |
+| `41bf4974` | Shares 1, 2 and 3 | None |
+| `41bf4974` | 2,000 seeds | Seed 1229 took a pause for a step of the clocks, and misdated a bookmark |
+| `41bf4974` | Unit tests | Eleven. One named the old protocol. Two met [needless costs of a move](placement.md). Seven had a set-up that a new rule had overtaken, or that held only by luck. One shows [a moment that can change](bugs/moment-served-without-etcd-can-change.md) |
+| `41bf4974` | System tests without the shares: 761 passed | Two made a bookmark beside a dead splitter, which is now refused. One expected a refused shrink, where a comparison now stores the bytes again first. One hung in `wait --protected`, which was mended. And the test of memory |
+| `aa9fc77b` | Unit tests | Five of those, whose mends had not landed. Two more found that a new `is_refusal` had silently replaced an inline function of that name |
+| `16ab6492` | The tests of documents and fixtures | A new command and a new file were missing from their lists |
+
+`test_memory_stays_bounded_while_many_volumes_wait_for_the_cluster` failed in both runs, with 133 and 160 MB against 128. We did not trace it. CI skips it, since sanitizers keep freed memory.
+
+Each author ran only the tests near its work, and a wide change broke tests in three other suites. It took 19 minutes to build such a commit at this load, and 19 more to test it, so some authors had finished before they could be told.

@@ -625,6 +625,9 @@ second_check's excuse 12, plant.py, and a full comparison with its original. The
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
 | R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Stricter. A later change took the excuse away altogether |
+| `Rollback.FailsAndLeavesNoPointIfTheLogLosesIt...` uses up the one commit that etcd takes while the store is down, before the rollback begins | That commit could hold the rollback, which then rightly went on. The old set-up failed at seed 4, and the new one passes 25 seeds. One more assertion | Not yet checked |
+| `OutageMerge.StretchesOfDoubt...` first fills the list for single volumes | Its stretches now go there first. The assertions are the same | Not yet checked |
+| `NEED_NOT_OPEN` gains a splitter's `pending-kept` files | No program reads them | Not yet checked |
 | R2: the promise checker no longer gives comparisons 600 s before a wait for shipping | They now go in bulk. The limits are again 120 and 180 s for both, in every run. Stricter | Stricter |
 | A test of the etcd client that pauses a member waits until it has stopped | Its threads went on answering for a moment, so `GoesOnWithoutAnyOneMember` sent a change to a leader that was about to freeze. No assertion changed | As strict |
 | R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Stricter |
@@ -719,7 +722,7 @@ L4 and L5 have since been mended. L3 has its old test back, as a known issue.
 
 | | Loosening | What would mend it |
 | --- | --- | --- |
-| L1 | A short run now fails only on `add_errors`. `bench.rechecks` counts its wrong restores with `add`, so they pass, where the old check of the words caught them. Lost pages in `replacing`, gaps in `night` and attacked ranges in `streams.alarm` pass as before, against the entry | `add_errors` for each |
+| L1 | A short run now fails only on `add_errors`. `bench.rechecks` counts its wrong restores with `add`, so they pass, where the old check of the words caught them. Lost pages in `replacing`, gaps in `night` and attacked ranges in `streams.alarm` pass as before, against the entry | `add_errors` for each. Done for `rechecks` and `replacing` |
 | L2 | No run of CI has a point that 0.3.0 spoiled. Not listed: no script builds 0.4.0, so nothing upgrades a running cluster from it, and the case `bypass-that-0-4-0-recorded-is-called-whole` cannot run | A fixture of that bucket. `--older` builds 0.4.0 too |
 | L3 | Not listed: `Mirror.ALateDeletionMisses...` has a `--delete-after` of an hour, where the old test had 3 minutes. The mirror waits only for the shorter of that and 40 minutes, so by reading the old setting still loses the pack | Wait 40 minutes whatever the setting, and test with the old one |
 | L4 | `clock-step-stretches-a-promise-over-a-bypass` ends at the refused bookmark, so its three restores never run, the kit's among them | Make the bookmark with `--at` and `--unproven`, as the other three do |

@@ -60,3 +60,14 @@ epoch, and the old leader's release then landed first. Nobody repeated the move,
 opened another epoch: 273 ms in the simulator, against a goal of 100. `bench.moves` never showed it, since the command retries.
 A move now starts over once, at once. Merging the release into the prepared placement would save a round, but would need an
 argument of its own for safety, and starting over needs none.
+
+## Two moves that cost more than they had to
+
+Each showed when other changes sent a unit test's one seed another way.
+
+| What happened | Now |
+| --- | --- |
+| The first leader to see an overloaded node moved a log out of the copysets, since none of its own could move within them | It waits 12 s before such a move. In that seed two other leaders then moved a log each within the copysets: the same load of 1.19, on 18 pairs and not 19 |
+| A write waited 12.9 ms for a move, of which 5 were the host's pause before it looked for the new leader | The 5 ms now count from the start of the last attempt. That test's limit of 10 ms holds in its three seeds |
+
+Neither was measured on more seeds, or on real machines.
