@@ -660,6 +660,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | As strict. No judge changed, and such a bookmark is rightly refused |
 | `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | As strict. It now shows a limit, and not what is left of the bug |
 | `write_after_a_lost_write` in the tests of `Blackout` first writes 100 bytes into the page that will lose a write | It failed once the random numbers had shifted. The splitter remembers a random page of each long write, which is that one in 1 run of 31. Its start then finds the loss and copies the volume, so the later moment is rightly exact. The assertions and the seeds are the same | Not yet checked |
+| The case `late-label-is-exact-once-its-volume-moves` finds the late write's label by its position | `latest` no longer has that write, which the case now asserts, as it does that `wait --shipped` ends. Its verdict is the same | Not yet checked |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Stricter |
 
 ## Bypasses at a start, clones, bookmarks and `--from`

@@ -39,6 +39,8 @@ That costs one round trip after a stall of over a second. Only the protected vol
 | An order stops the promises of each group only until that has its verdict | It had stopped all of the host's until its end. A group whose log answers would have waited 2 s for another's |
 | The state says whether a volume's splitter waits so | One up to 0.5.0 may have acknowledged a late write. That stays in `latest`, with its label, which is still refused as a time |
 
+The first form left `wait --shipped` waiting for a dead host's late write, which no exact moment will ever have. It now waits only for what can have been acknowledged. Another host's `protect --from latest` still goes by the log's last write, so by reading it refuses such a `latest`, and names the position to give.
+
 ## Test
 
 `LateWrite.ThatHasWaitedThroughABypassDatesNoExactMoment` is the first host, and `LateWrite.ThatWasAcknowledgedIsInLatestThoughItsHostDiesAtOnce` the second. The simulator's judge no longer allows `latest` a late write's label.

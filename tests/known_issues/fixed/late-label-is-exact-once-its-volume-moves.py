@@ -19,6 +19,22 @@ from case_lab import BIN, Lab, MiB, main, say, sh, stamp
 CUT_OFF = 5001  # The firewall knows the host `a` by this group id.
 
 
+def restore(lab, point, *options):
+    """Returns what the command says, and the image's first byte."""
+    folder = lab.dir / point.replace(":", "-")
+    said = json.loads(lab.varve("restore", f"shop@{point}", "--to", folder, "--json", *options).stdout)
+    return said, (folder / "data.img").read_bytes()[:1]
+
+
+def find_late_write(lab, position):
+    """Returns its label. It is in no exact moment."""
+    while True:
+        position += 1
+        said, byte = restore(lab, f"position:{position}", "--unproven")
+        if byte == b"1":
+            return said["time"]
+
+
 def scenario():
     with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
         lab.varve("group", "create", "shop")
@@ -45,10 +61,10 @@ def scenario():
         first.wait()
         sh("nft", "delete table inet cut")
         time.sleep(6)
-        label = json.loads(lab.varve("restore", "shop@latest", "--to", lab.dir / "o", "--json").stdout)[
-            "time"
-        ]
-        assert (lab.dir / "o/data.img").read_bytes()[:1] == b"1", "the first write never arrived"
+        lab.varve("wait", "shop", "--shipped", "--timeout", "60s")
+        latest, byte = restore(lab, "latest")
+        assert byte == b"0" and latest["time"] < acknowledged
+        label = find_late_write(lab, latest["position"])
         assert label > acknowledged
 
         if not os.environ.get("CONTROL"):
