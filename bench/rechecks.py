@@ -50,11 +50,7 @@ def crash_and_compare(
         images = lab.restore("g@latest")
         wrong = sum((images / f"{v[2:]}.img").read_bytes() != lab.primary(v).read_bytes() for v in volumes)
         score.add_errors("wrong restores", wrong)
-<<<<<<< HEAD
-        score.add("gaps", len(lab.group("g")["gaps"]), most=0)
-=======
         score.add_errors("gaps", len(lab.group("g")["gaps"]))
->>>>>>> 0b474687 (Record CI's runs, list a new command and file, and fail two more short runs on wrong data)
     return score
 
 

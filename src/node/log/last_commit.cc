@@ -16,7 +16,7 @@ Task<> LastCommit::require_no_later_than(Position end, Kv& kv, const Versioned<G
   throw Error(ErrorCode::kUnavailable, "the journals of {} have lost records that were shipped", group_.name);
 }
 
-// Readers take a write of the record to show that it was compared with the bucket, as this node's shipper has.
+// Readers take a write of the record to show that it was compared with the bucket, as our shipper has.
 void LastCommit::fence(KvTransaction& swap, Epoch own_term, Epoch next) const {
   swap.expect.emplace_back(catalogue_key(group_.name), record_.revision);
   if (!is_of_group() || own_term == Epoch{} || record_.value.term != own_term) return;
