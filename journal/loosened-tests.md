@@ -625,9 +625,9 @@ second_check's excuse 12, plant.py, and a full comparison with its original. The
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
 | R1: `bench.storm` and `bench.losses` excuse an unconfirmed time only until that group's first write after the kill was acknowledged. The moment after that is restored too, and must be exact | As its reader asked. Stricter | Stricter. A later change took the excuse away altogether |
-| `Rollback.FailsAndLeavesNoPointIfTheLogLosesIt...` uses up the one commit that etcd takes while the store is down, before the rollback begins | That commit could hold the rollback, which then rightly went on. The old set-up failed at seed 4, and the new one passes 25 seeds. One more assertion | Not yet checked |
-| `OutageMerge.StretchesOfDoubt...` first fills the list for single volumes | Its stretches now go there first. The assertions are the same | Not yet checked |
-| `NEED_NOT_OPEN` gains a splitter's `pending-kept` files | No program reads them | Not yet checked |
+| `Rollback.FailsAndLeavesNoPointIfTheLogLosesIt...` uses up the one commit that etcd takes while the store is down, before the rollback begins | That commit could hold the rollback, which then rightly went on. The old set-up failed at seed 4, and the new one passes 25 seeds. One more assertion | Stricter. It now asserts its own premise |
+| `OutageMerge.StretchesOfDoubt...` first fills the list for single volumes | Its stretches now go there first. The assertions are the same | As strict for the group's list. It says nothing of the new list for single volumes |
+| `NEED_NOT_OPEN` gains a splitter's `pending-kept` files | No program reads them | No loosening. The splitter only writes them |
 | R2: the promise checker no longer gives comparisons 600 s before a wait for shipping | They now go in bulk. The limits are again 120 and 180 s for both, in every run. Stricter | Stricter |
 | A test of the etcd client that pauses a member waits until it has stopped | Its threads went on answering for a moment, so `GoesOnWithoutAnyOneMember` sent a change to a leader that was about to freeze. No assertion changed | As strict |
 | R3: the promise checker excuses "is still comparing" only for the groups of the hosts that the fault struck, and only until a later moment of that group has restored | As its reader asked. Stricter | Stricter |
@@ -659,8 +659,8 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | An unproven stretch needs a fault only from the group's first point on (seeds 8203648 and 8204329 of `7a430f0c`) | Nothing before that is a point, so no moment is refused for it | As strict. The rest of such a stretch still needs its fault |
 | The mover waits for a comparison's end before it takes the bookmark that it will fill from (seed 8202082 of `7a430f0c`) | A moment during a comparison is unproven, and stays so if the splitter stops | As strict. No judge changed, and such a bookmark is rightly refused |
 | `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | As strict. It now shows a limit, and not what is left of the bug |
-| `write_after_a_lost_write` in the tests of `Blackout` first writes 100 bytes into the page that will lose a write | It failed once the random numbers had shifted. The splitter remembers a random page of each long write, which is that one in 1 run of 31. Its start then finds the loss and copies the volume, so the later moment is rightly exact. The assertions and the seeds are the same | Not yet checked |
-| The case `late-label-is-exact-once-its-volume-moves` finds the late write's label by its position | `latest` no longer has that write, which the case now asserts, as it does that `wait --shipped` ends. Its verdict is the same | Not yet checked |
+| `write_after_a_lost_write` in the tests of `Blackout` first writes 100 bytes into the page that will lose a write | It failed once the random numbers had shifted. The splitter remembers a random page of each long write, which is that one in 1 run of 31. Its start then finds the loss and copies the volume, so the later moment is rightly exact. The assertions and the seeds are the same | As strict. Its loss is now always the hard one to find |
+| The case `late-label-is-exact-once-its-volume-moves` finds the late write's label by its position | `latest` no longer has that write, which the case now asserts, as it does that `wait --shipped` ends. Its verdict is the same | Stricter |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Stricter |
 
 ## Bypasses at a start, clones, bookmarks and `--from`
