@@ -8,6 +8,7 @@ The volumes are full, and are written before the crash and all through the compa
 import os
 import sys
 import time
+from typing import Any
 
 from bench.common import Scorecard, parser_for, scratch_lab
 from lab.harness.estate import Lab
@@ -15,9 +16,7 @@ from lab.harness.load import AWKWARD
 from lab.harness.programs import MiB
 
 
-def crash_and_compare(
-    lab: Lab, count: int, size: int, writes: dict[str, object], patience: float
-) -> Scorecard:
+def crash_and_compare(lab: Lab, count: int, size: int, writes: dict[str, Any], patience: float) -> Scorecard:
     volumes = [f"g/v{number}" for number in range(count)]
     lab.create_group("g")
     for volume in volumes:
@@ -62,7 +61,7 @@ def main() -> int:
     parser.add_argument("--unaligned", action="store_true", help="writes begin and end at any byte")
     parser.add_argument("--patience", type=float, default=300, help="in seconds")
     args = parser.parse_args()
-    writes: dict[str, object] = {"rate": args.rate, **(AWKWARD if args.unaligned else {})}
+    writes: dict[str, Any] = {"rate": args.rate, **(AWKWARD if args.unaligned else {})}
     with scratch_lab(args.scratch, journal_size="512MiB") as lab:
         return int(crash_and_compare(lab, args.volumes, args.size, writes, args.patience).missed)
 
