@@ -118,7 +118,9 @@ All ran beside seven other workers, at a load of 60 to 180, and on the `dev` bui
 | `41bf4974` | Unit tests | Eleven. One named the old protocol. Two met [needless costs of a move](placement.md). Seven had a set-up that a new rule had overtaken, or that held only by luck. One shows [a moment that can change](bugs/moment-served-without-etcd-can-change.md) |
 | `41bf4974` | System tests without the shares: 761 passed | Two made a bookmark beside a dead splitter, which is now refused. One expected a refused shrink, where a comparison now stores the bytes again first. One hung in `wait --protected`, which was mended. And the test of memory |
 | `aa9fc77b` | Unit tests | Five of those, whose mends had not landed. Two more found that a new `is_refusal` had silently replaced an inline function of that name |
-| `16ab6492` | The tests of documents and fixtures | A new command and a new file were missing from their lists |
+| `aa9fc77b` | System tests without the shares, stopped by hand after 299 had passed | A new command was missing from a list |
+| `16ab6492` | The tests of documents and fixtures | That, and a new file was missing from another |
+| `e66acac5` and just before | All linters but clang-tidy | A long comment, a type in a benchmark, and the marks of a merge that we had just left |
 
 `test_memory_stays_bounded_while_many_volumes_wait_for_the_cluster` failed in both runs, with 133 and 160 MB against 128. We did not trace it. CI skips it, since sanitizers keep freed memory.
 
