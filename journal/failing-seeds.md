@@ -155,3 +155,5 @@ None of these seeds was replayed with its fix, since they have all shifted. Each
 | `8faa989b` | 9002401 to about 9003110, where the sweep was stopped | None |
 
 Of the first 2,000 at `41bf4974`, one failed: in 1229 [a pause passed for a step](bugs/paused-machine-mislabels-history.md#a-pause-that-passed-for-a-step). That is fixed.
+
+At `72a9db2c` with that fix, only seed 1066 of the first 2,000 failed, by the judge's fault. It passes, unshifted, with the mended judge. A group's only host went unheard while its nodes were down, lost power, and was back at 27.6 s. A second host had joined at 26.0 s. The first one's silence rightly stayed unproven, and [the judge now allows that](loosened-tests.md#the-simulators-judges-narrowed).

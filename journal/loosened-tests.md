@@ -661,6 +661,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | As strict. It now shows a limit, and not what is left of the bug |
 | `write_after_a_lost_write` in the tests of `Blackout` first writes 100 bytes into the page that will lose a write | It failed once the random numbers had shifted. The splitter remembers a random page of each long write, which is that one in 1 run of 31. Its start then finds the loss and copies the volume, so the later moment is rightly exact. The assertions and the seeds are the same | As strict. Its loss is now always the hard one to find |
 | The case `late-label-is-exact-once-its-volume-moves` finds the late write's label by its position | `latest` no longer has that write, which the case now asserts, as it does that `wait --shipped` ends. Its verdict is the same | Stricter |
+| A silence before a reboot may stay unproven though a host that joined only during it has saved writes (seed 1066 of `72a9db2c`) | The manual refuses both that silence and the newcomer's moments. The judge allowed each, but not one stretch of both. It accepts more than before in that, and less in that the reboot must be that volume's own host's | Not yet checked |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Stricter |
 
 ## Bypasses at a start, clones, bookmarks and `--from`

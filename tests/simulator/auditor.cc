@@ -78,12 +78,17 @@ Timestamp before_stalls(const Excuses& excuses, const std::string& group, Timest
   return heard;
 }
 
-// A host that has lost power may be a snapshot from before a bypass, so its silence stays unproven.
-bool is_silence_before_a_reboot(const auto& volumes, Window doubt) {
+// A host that has lost power may be a snapshot from before a bypass, so its silence stays unproven. A host
+// that has joined the group only since then does not speak for it.
+bool is_silence_before_a_reboot(const auto& volumes, size_t host, Window doubt) {
   const auto ends_it = [&](const Application* volume) {
-    return !intersect(volume->reboots, {{doubt.to, doubt.to}}).empty();
+    return volume->plan.host == host && !intersect(volume->reboots, {{doubt.to, doubt.to}}).empty();
   };
-  const auto was_heard = [&](const Application* one) { return one->truth.has_saved_write_within(doubt); };
+  const auto was_heard = [&](const Application* one) {
+    const bool is_newcomer =
+        one->plan.host != host && !one->absences.empty() && one->absences.front().to > doubt.from;
+    return !is_newcomer && one->truth.has_saved_write_within(doubt);
+  };
   return std::ranges::any_of(volumes, ends_it) && std::ranges::none_of(volumes, was_heard);
 }
 
@@ -402,8 +407,8 @@ void Auditor::check_doubts() const {
     };
     check(doubts->second, volume->plan.name, [&](Window when) {
       if (excuses.gap_groups.contains(group_.name)) return is_away(when);
-      return is_away(when) &&
-             (is_silence_before_a_reboot(volumes_, when) || was_away_for_a_newcomer(volumes_, when, latency));
+      return is_away(when) && (is_silence_before_a_reboot(volumes_, volume->plan.host, when) ||
+                               was_away_for_a_newcomer(volumes_, when, latency));
     });
   }
 }
