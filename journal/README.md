@@ -7,15 +7,15 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | On | Entries |
 | --- | --- |
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md), [change-of-origin](change-of-origin.md), [proving-a-half-filled-disk](proving-a-half-filled-disk.md), [checked-reads](checked-reads.md) |
-| Logs and time | [hash-chain](hash-chain.md), [strays](strays.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
+| Logs and time | [hash-chain](hash-chain.md), [strays](strays.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [evidence-against-labels](evidence-against-labels.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md), [upgrade-witness](upgrade-witness.md), [etcd-voters](etcd-voters.md), [etcd-damage](etcd-damage.md) |
 | The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [store-answers](store-answers.md), [reading-back](reading-back.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
-| Speed | [where-the-time-goes](where-the-time-goes.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
+| Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
-| Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md) |
+| Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
 ## Bugs
@@ -24,11 +24,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 5 | 22 | 2 | 153 |
-| [Wrong answers](#wrong-answers) | 6 | 15 | 4 | 154 |
+| [Lost data](#lost-data) | 1 | 17 | 2 | 166 |
+| [Wrong answers](#wrong-answers) | 6 | 13 | 4 | 164 |
 | [Access](#access) | 0 | 10 | 0 | 38 |
-| [Hangs and outages](#hangs-and-outages) | 17 | 15 | 2 | 152 |
-| [The rest](#the-rest) | 12 | 8 | 2 | 97 |
+| [Hangs and outages](#hangs-and-outages) | 23 | 15 | 2 | 155 |
+| [The rest](#the-rest) | 20 | 6 | 2 | 102 |
 
 ## Lost data
 
@@ -136,7 +136,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bugs/maintenance-page-is-taken-for-an-upload.md) | Fixed |
 | [mirror-drops-a-recovered-group-at-its-next-deletion](bugs/mirror-drops-a-recovered-group-at-its-next-deletion.md) | Fixed |
-| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | Fixed |
+| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mirror-spoils-the-points-that-adopt-as-of-brings-back](bugs/mirror-spoils-the-points-that-adopt-as-of-brings-back.md) | Fixed |
 | [mount-replays-the-live-journal](bugs/mount-replays-the-live-journal.md) | Fixed |
 | [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | Fixed |
@@ -217,6 +217,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [writes-shipped-to-a-briefly-empty-store-are-lost](bugs/writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
 | [wrong-clock-ends-the-pin-on-a-way-back](bugs/wrong-clock-ends-the-pin-on-a-way-back.md) | Fixed |
 | [zeroed-range-comes-back-on-a-device](bugs/zeroed-range-comes-back-on-a-device.md) | Fixed |
+| [fast-leaders-lost-write-is-no-stray](bugs/fast-leaders-lost-write-is-no-stray.md) | [Open](../docs/known-issues.md#lost-data) |
+| [months-are-taken-for-minutes](bugs/months-are-taken-for-minutes.md) | Fixed |
+| [thinning-drops-every-frozen-bookmark](bugs/thinning-drops-every-frozen-bookmark.md) | Fixed |
 
 ## Wrong answers
 
@@ -404,6 +407,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [write-through-the-whole-disk-goes-unseen](bugs/write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bugs/writes-made-alone-lose-their-gap.md) | Fixed |
 | [wrong-disk-is-served](bugs/wrong-disk-is-served.md) | Fixed |
+| [bookmark-beside-a-dead-host-cannot-be-restored](bugs/bookmark-beside-a-dead-host-cannot-be-restored.md) | Fixed |
+| [last-clean-moment-has-lost-the-files](bugs/last-clean-moment-has-lost-the-files.md) | Fixed |
+| [late-scheduled-bookmark-is-named-for-an-earlier-time](bugs/late-scheduled-bookmark-is-named-for-an-earlier-time.md) | Fixed |
+| [moment-served-without-etcd-can-change](bugs/moment-served-without-etcd-can-change.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [second-from-one-point-tears-its-group](bugs/second-from-one-point-tears-its-group.md) | Fixed |
 
 ## Access
 
@@ -651,6 +659,13 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [very-slow-disk-keeps-getting-logs](bugs/very-slow-disk-keeps-getting-logs.md) | Fixed |
 | [wide-group-cannot-be-adopted](bugs/wide-group-cannot-be-adopted.md) | Fixed |
 | [wrong-release-of-etcd-costs-a-disk](bugs/wrong-release-of-etcd-costs-a-disk.md) | Fixed |
+| [proxy-that-ends-long-uploads-stops-shipping](bugs/proxy-that-ends-long-uploads-stops-shipping.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [etcd-certificates-expire-without-a-warning](bugs/etcd-certificates-expire-without-a-warning.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [bucket-that-demands-an-encryption-header](bugs/bucket-that-demands-an-encryption-header.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [store-with-only-first-listings-is-never-collected](bugs/store-with-only-first-listings-is-never-collected.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [mirror-proof-downloads-a-frame-for-each-page](bugs/mirror-proof-downloads-a-frame-for-each-page.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [mistyped-move-stops-a-silent-splitter](bugs/mistyped-move-stops-a-silent-splitter.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [watch-outlives-its-members-quorum](bugs/watch-outlives-its-members-quorum.md) | Fixed |
 
 ## The rest
 
@@ -778,3 +793,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [verify-blames-a-sound-state-directory](bugs/verify-blames-a-sound-state-directory.md) | Fixed |
 | [wait-shipped-names-a-refused-time](bugs/wait-shipped-names-a-refused-time.md) | Fixed |
 | [warnings-on-sound-moments](bugs/warnings-on-sound-moments.md) | Fixed |
+| [refused-keys-start-a-storm-of-requests](bugs/refused-keys-start-a-storm-of-requests.md) | [Open](../docs/known-issues.md#the-rest) |
+| [qcow2-primary-is-taken-without-a-word](bugs/qcow2-primary-is-taken-without-a-word.md) | [Open](../docs/known-issues.md#the-rest) |
+| [restore-onto-needs-a-writable-var-tmp](bugs/restore-onto-needs-a-writable-var-tmp.md) | [Open](../docs/known-issues.md#the-rest) |
+| [splitter-as-first-process-keeps-zombies](bugs/splitter-as-first-process-keeps-zombies.md) | [Open](../docs/known-issues.md#the-rest) |
+| [repeated-bookmark-is-called-unmade](bugs/repeated-bookmark-is-called-unmade.md) | [Open](../docs/known-issues.md#the-rest) |
+| [from-latest-refuses-after-a-late-write](bugs/from-latest-refuses-after-a-late-write.md) | [Open](../docs/known-issues.md#the-rest) |
+| [slow-attack-on-btrfs-raises-no-alert](bugs/slow-attack-on-btrfs-raises-no-alert.md) | [Open](../docs/known-issues.md#the-rest) |
+| [hosts-absence-costs-sound-moments](bugs/hosts-absence-costs-sound-moments.md) | Fixed |

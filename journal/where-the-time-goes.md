@@ -84,6 +84,6 @@ With the kill these are the same to within a few points, but that the uplink car
 
 Real clocks and a real network refuse sound times, which no lab on one machine had shown. No clock was stepped, and they were within 15 ms of each other when we looked. Yet leaders logged steps of 4 to 9 ms, and after the run with the kill **52 of the 204
 groups had times under load that were not listed as restorable**: 0.03 to 1.06 s with no fault, 72 to 93 s for nine groups, up to the failover, and the whole run for the eleven groups of one healthy node. Restores of five such times were
-tried, and refused. [unconfirmed-times.md](unconfirmed-times.md) has what was done about it.
+tried, and refused. [evidence-against-labels.md](evidence-against-labels.md) has what was done about it. These runs have not been repeated since.
 
 `status` also knew no lag for 58 s of the burst, for up to 23 groups that had just moved: see [the bug](bugs/lag-is-unknown-in-a-burst.md).

@@ -1,0 +1,19 @@
+# A proxy that ends long uploads stops shipping
+
+**Found by** a model tester. **State:** open.
+
+## How it showed
+
+On a link of 8 Mbit/s, behind a proxy that allows an upload 60 s, a node sends the same large packs for ever, and nothing ships.
+
+## Cause
+
+By reading, `Uplink` begins by assuming 16 MB/s and learns only from successes, and `Uploader::send` repeats every pack whole and at once.
+
+## What was tried
+
+No fix has been tried.
+
+## Test
+
+`tests/known_issues/hangs/proxy-that-ends-long-uploads-stops-shipping.py`.
