@@ -760,3 +760,16 @@ which refused the time after every kill of hosts and nodes together, and those t
 **This is weaker, on purpose.** The test now demands the served bytes when nothing was forgotten, and exactly the moment before the write when everything was. The limit says so. With etcd up, the refusal is still demanded. A model reader found a rule that gives both: L6.
 
 The other way out is to give no unshipped moment while etcd is down. That refuses sound moments after one fault, to guard against five disks that lie at once.
+
+## The last reading for 0.6.0
+
+A model reader who wrote none of them read the entries that were left, and each later change to tests. None lets a wrong answer pass.
+
+| Change | Verdict | What would mend it |
+| --- | --- | --- |
+| The judge lets a newcomer's writes not speak for a rebooted host (`4b3bfb7e`) | **A little wider than the manual.** It takes the silence's start from the product, so a stretch that begins too early could make an old host a newcomer | Take that start from the simulator's own record |
+| `read-waits-for-ever-once-protection-has-ended` | **Loosened,** as the limits allow. Nothing shows that the read ends once the cluster is back | Heal the network in its unit test, and demand the point's byte |
+| `way-back-follows-a-lone-read-of-a-wrong-disk` | As strict in form, but its moment is refused anyway, so it probably shows nothing | Demand a recorded gap over the read |
+| `upgraded-cluster-admits-a-revoked-node-to-etcd` | Stricter, though a dead member passes for a refusal | Demand that another node reads from each member |
+| `start-over-discards-a-bookmark-that-restores`, `renewals-at-once-escape-a-revocation`, `a1bd0f33` | As strict | |
+| `8ce32d6c`, `0db4870f`, `16ab6492`, `e5f4c9ab`, `e29099c4`, `e66acac5`, `a4b516b7` | Stricter, or only additions | |
