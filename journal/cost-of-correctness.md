@@ -127,3 +127,21 @@ A model tester met these on the real programs, once each:
 - A `slow` group's volume moved back to a host that had crashed. The moments until that started stayed unproven, though it had never been bypassed.
 - The rollback that mends a disk which failed its check exits with 1 until the full copy has ended. The application is stopped meanwhile.
 - After all five members of etcd were killed, the four that returned were all up after 17 s. That one is timed.
+
+## The fixes of 0.6.0
+
+`-m bench.peers --subjects varve qemu-nbd --jobs commit8k commit8k-eight zipf8k seq256k --rounds 1 --effort auto --seconds 3 --megabytes 1600`, on an idle virtual machine of 32 cores. 0.5.0 and `4b3bfb7e` took
+turns, three times each. Every result was restored and compared.
+
+| | 0.5.0 | `4b3bfb7e` |
+| --- | --- | --- |
+| `commit8k`: a second; over qemu-nbd's | 1,417, 1,323, 920; 0.56, 0.65, 0.44 | 1,091, 1,385, 1,108; 0.59, 0.59, 0.56 |
+| `commit8k-eight` | 6,017, 5,532, 5,196; 0.75, 0.68, 0.76 | 4,800, 5,430, 4,764; 0.68, 0.73, 0.74 |
+| `zipf8k`: MB/s; CPU s/GB | 158, 150, 154; 36, 35, 34 | 155, 152, 142; 38, 36, 41 |
+| `seq256k`: MB/s; over qemu-nbd's | 463, 447, 379; 0.63, 0.51, 0.50 | 409, 308, 361; 0.61, 0.42, 0.55 |
+| Its p99, ms; CPU s/GB | 7.8, 9.1, 9.8; 15, 15, 18 | **11.7, 17.4, 12.5; 18, 23, 20** |
+
+qemu-nbd was itself 6 to 12% slower in three jobs of the new commit's turns, so the rates neither show a cost nor rule one out. Large writes probably do cost more. We guess at [reading packs back](reading-back.md), and did not time
+the changes apart.
+
+On that machine a cold release build took 103.9 CPU minutes and 864 MB at 0.5.0, and 37.4 and 308 MB at `4b3bfb7e`, once each.
