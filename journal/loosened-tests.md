@@ -773,3 +773,5 @@ A model reader who wrote none of them read the entries that were left, and each 
 | `upgraded-cluster-admits-a-revoked-node-to-etcd` | Stricter, though a dead member passes for a refusal | Demand that another node reads from each member |
 | `start-over-discards-a-bookmark-that-restores`, `renewals-at-once-escape-a-revocation`, `a1bd0f33` | As strict | |
 | `8ce32d6c`, `0db4870f`, `16ab6492`, `e5f4c9ab`, `e29099c4`, `e66acac5`, `a4b516b7` | Stricter, or only additions | |
+
+Afterwards two rows of the second checker's self-test still expected a node's kill to excuse a refused time. They now demand that it is reported, and a new row excuses a clock's step. That is stricter; nobody else has read it.

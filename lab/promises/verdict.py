@@ -28,7 +28,8 @@ LONGEST_COLLECTION = 300
 LONGEST_BACKLOG = 180
 LONGEST_COMPARISON = 600
 # A restore mostly waits for the slow store.
-RESTORES_AT_ONCE = min(max(12, 3 * len(os.sched_getaffinity(0))), 48)
+# Under AddressSanitizer, four runs with twice as many nearly filled 128 GB.
+RESTORES_AT_ONCE = min(max(12, 3 * len(os.sched_getaffinity(0))), 24)
 
 # These may leave moments unproven for good: the first in any group, the second in a `gap` group too.
 DOUBLE_FAULTS = ("kill node and host", "kill everything", "give up a host")
