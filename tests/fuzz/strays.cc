@@ -9,8 +9,10 @@ namespace {
 const StrayName kName{GroupId{1}, Timestamp(1s), Timestamp(2s), 3};
 
 void parse_strays(const Bytes& input) {
-  if (const auto name = StrayName::parse(input.text()))
+  if (const auto name = StrayName::parse(input.text())) {
     invariant(name->key() == input.text(), "a name has one key");
+    return;
+  }
   const StrayBatch batch = decode_strays(kName, input);
   for (const auto& [id, volume] : batch.volumes)
     invariant(volume.find('/') == std::string::npos, "a volume's name stays inside a folder");
