@@ -21,8 +21,6 @@ constexpr Duration kReportCheckEvery = 1s;
 constexpr size_t kLooksAtOnce = 32;
 constexpr Duration kLongestBetweenLooks = 2s;
 
-constexpr size_t kComparedAtOnce = 32;
-
 }  // namespace
 
 void Protection::begin_looking() {
