@@ -125,3 +125,21 @@ All ran beside seven other workers, at a load of 60 to 180, and on the `dev` bui
 `test_memory_stays_bounded_while_many_volumes_wait_for_the_cluster` failed in both runs, with 133 and 160 MB against 128. We did not trace it. CI skips it, since sanitizers keep freed memory.
 
 Each author ran only the tests near its work, and a wide change broke tests in three other suites. It took 19 minutes to build such a commit at this load, and 19 more to test it, so some authors had finished before they could be told.
+
+## The first whole run of 0.6.0
+
+At `4b3bfb7e`, on 32 idle cores. Most of the AddressSanitizer build was cached, and 0.5.0 was built already. It took about an hour, and failed in five stages. None of the causes was a wrong answer of the product.
+
+| Stage | Ended at minute | Result | Mend |
+| --- | --- | --- | --- |
+| System tests | 27 | 782 passed, with all four shares of the promise check. The second checker's self-test still expected an excuse that had been deleted | It demands the report |
+| Fuzzers | 30 | The new target for strays threw on its own example of a key | It takes that example |
+| Races, addresses, known issues, 2,000 seeds, models | 30 to 36 | Passed | |
+| Upgrade | Stopped by hand at 42 | Every test that had run failed. One object still spoke the old protocol: its header had been edited while it compiled, two hours earlier, and Ninja took it for fresh | The object was deleted. All 36 then passed, in 5 minutes |
+| Lint | 49 | An unused constant, which the compiler does not report in a batch | Removed |
+| Unit tests | 57 | Three shares of `splitter` and `log` ran into CTest's 3,000 s. They had had a fifth of a core for half an hour, and need about 1,000 s of one | Those two suites have 32 shares each, and the limit is 4,500 s |
+
+The run is bound by the processor. clang-tidy took 275 CPU minutes, the simulator with its build 102, and the unit tests about 450 by our estimate. All of that waits for the system tests, which fill the machine for 25 minutes.
+So no order reaches 22 minutes: the work must shrink. The unit tests of `splitter` and `log` under the sanitizers come first, and then linting only what has changed.
+
+With 48 restores at once in each share, 109 of the machine's 128 GB were in use at one look. It is 24 now, which no whole run has had yet.

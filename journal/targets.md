@@ -1,6 +1,21 @@
-# The targets of 0.4.0
+# The targets
 
 Each row has the latest figure that the manual or this journal records. *Met* means in every run. *Not run* includes what has no recorded run. The links give the method and its cautions.
+
+## Of 0.6.0
+
+| Target | Latest | |
+| --- | --- | --- |
+| No known issue loses data or answers wrongly | [7 and 6](../docs/known-issues.md) | **Missed** |
+| 50 kills and 50 moves of a leader leave no refused time | None, on 3 and on 5 nodes, with [the new rule](evidence-against-labels.md) | Met, on one machine |
+| 10,000 new seeds pass | [About 3,100, over four builds](failing-seeds.md) | Not run |
+| From losing the site until PostgreSQL commits, 30 s | [33 s](checked-reads.md) | **Missed** |
+| A cold release build, 30 CPU minutes | [37](cost-of-correctness.md#the-fixes-of-060) | **Missed** |
+| A whole `.ci/run`, 22 minutes warm and 35 cold | [About an hour, partly warm](ci.md#the-first-whole-run-of-060) | **Missed** |
+| Three runs in a row of the system tests | One | Not run |
+| The customer on separate machines: p99 within 2 ms of the network's; 3 GB/s | [76 ms beside 24; 2.66 GB/s](where-the-time-goes.md) | **Missed** |
+
+The rest of this page has the targets of 0.4.0.
 
 ## Known losses and wrong answers
 

@@ -17,3 +17,5 @@ No fix has been tried.
 ## Test
 
 `tests/known_issues/hangs/mirror-proof-downloads-a-frame-for-each-page.py`.
+
+In its one run with 0.6.0 the case did not show the bug: its bucket had 52 MB, and the mirror moved twice that. Nothing was changed to mend it, so the row stays.
