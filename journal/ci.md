@@ -137,7 +137,7 @@ At `4b3bfb7e`, on 32 idle cores. Most of the AddressSanitizer build was cached, 
 | Races, addresses, known issues, 2,000 seeds, models | 30 to 36 | Passed | |
 | Upgrade | Stopped by hand at 42 | Every test that had run failed. One object still spoke the old protocol: its header had been edited while it compiled, two hours earlier, and Ninja took it for fresh | The object was deleted. All 36 then passed, in 5 minutes |
 | Lint | 49 | An unused constant, which the compiler does not report in a batch | Removed |
-| Unit tests | 57 | Three shares of `splitter` and `log` ran into CTest's 3,000 s. They had had a fifth of a core for half an hour, and need about 1,000 s of one | Those two suites have 32 shares each, and the limit is 4,500 s |
+| Unit tests | 63 | Three shares of `splitter` and `log` ran into CTest's 3,000 s. They had had a fifth of a core for half an hour, and need about 1,000 s of one | Those two suites have 32 shares each, and the limit is 4,500 s. Their tests then passed. One share of `collect` also takes about 1,000 s |
 
 The run is bound by the processor. clang-tidy took 275 CPU minutes, the simulator with its build 102, and the unit tests about 450 by our estimate. All of that waits for the system tests, which fill the machine for 25 minutes.
 So no order reaches 22 minutes: the work must shrink. The unit tests of `splitter` and `log` under the sanitizers come first, and then linting only what has changed.
