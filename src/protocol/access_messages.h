@@ -9,8 +9,9 @@ namespace varve {
 
 // A kName says that its holder's name was revoked, last at `expires`. That shuts out every certificate of the
 // name that an administrator has not listed since. A kEtcd is a node's certificate for etcd, and is revoked
-// with the one that its holder names.
-enum class CredentialKind : uint8_t { kCertificate, kToken, kName, kEtcd };
+// with the one that its holder names. A kInvitation's holder is the host that it invites, with the serial and
+// expiry of the inviter's certificate.
+enum class CredentialKind : uint8_t { kCertificate, kToken, kName, kEtcd, kInvitation };
 
 // A certificate, or a token for the HTTP API. The list holds no secret.
 struct Credential {
@@ -22,6 +23,8 @@ struct Credential {
   std::optional<Timestamp> self_listed;  // When it was issued, if only its own node has listed it.
   std::string renews;                    // The id of the certificate whose place it takes.
   bool in_service = false;               // Its holder's splitter or node last said that it runs on this one.
+  std::string inviter;                   // Of an invitation,
+  std::string joined_key;                // and the digest of the key that has used it.
   bool operator==(const Credential&) const = default;
 };
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/runtime/sync.h"
 #include "base/runtime/task.h"
@@ -12,7 +13,8 @@
 
 namespace varve {
 
-enum class Role : uint8_t { kNode, kAdmin, kOperator, kViewer, kHost };
+// Whoever holds an invitation is kInvited, and may only join.
+enum class Role : uint8_t { kNode, kAdmin, kOperator, kViewer, kHost, kInvited };
 
 // What the peer's certificate says.
 struct Identity {
@@ -20,6 +22,11 @@ struct Identity {
   std::string name;
   std::string serial;  // In upper-case hex.
   Timestamp expires;
+  std::vector<std::string> groups;  // The grants that limit it, if any: see node/access/rights.h.
+  std::string signer;               // The node that signed it, unless the authority did,
+  std::string signer_serial;        // and that node's certificate.
+
+  bool is_limited() const { return !groups.empty(); }
   bool operator==(const Identity&) const = default;
 };
 

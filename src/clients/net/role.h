@@ -10,7 +10,8 @@
 
 namespace varve {
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"node", "admin", "operator", "viewer", "host"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"node",   "admin", "operator",
+                                                        "viewer", "host",  "invited"};
 
 inline std::string_view role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
 
