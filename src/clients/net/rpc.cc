@@ -306,7 +306,20 @@ Task<> RpcServer::answer(std::shared_ptr<Caller> caller, Bytes message) {
       throw Error(ErrorCode::kDenied, "{} has the role {}, and this needs a config with the role {} ({})",
                   who.name, role_name(who.role), name_roles(method->second.allowed), request.method);
     }
-    body = co_await method->second.run(who, std::move(arguments));
+    const Gate* gate = nullptr;
+    if (who.is_limited()) {
+      const auto found = gates_.find(request.method);
+      if (found == gates_.end()) {
+        throw Error(ErrorCode::kDenied,
+                    "{} is limited to some groups, and this is about the whole cluster ({})", who.name,
+                    request.method);
+      }
+      if (found->second) gate = &found->second;
+    }
+    const Run& run = method->second.run;
+    Task<Chain> work =
+        gate != nullptr ? (*gate)(who, std::move(arguments), run) : run(who, std::move(arguments));
+    body = co_await std::move(work);
     if (size_of(body) > kMaxMessageSize - kKiB) throw Error(ErrorCode::kFailed, "the reply is too large");
   } catch (const Error& error) {
     reply.error = error.code();

@@ -113,6 +113,14 @@ class RpcServer {
     };
   }
 
+  // A caller who is limited to groups gets kDenied from every method that has not been opened to it. A `gate`
+  // stands between such callers and the handler. Without one, the handler must judge them itself.
+  using Run = std::function<Task<Chain>(Identity, Bytes)>;
+  using Gate = std::function<Task<Chain>(Identity, Bytes, const Run& handler)>;
+  void open_to_limited(std::string_view method, Gate gate = {}) {
+    gates_[std::string(method)] = std::move(gate);
+  }
+
   // `serve` gets each link that a peer of any role opens.
   void handle_links(std::function<void(std::shared_ptr<WireLink>)> serve) { serve_link_ = std::move(serve); }
 
@@ -124,7 +132,7 @@ class RpcServer {
  private:
   struct Method {
     Roles allowed;
-    std::function<Task<Chain>(Identity, Bytes)> run;
+    Run run;
   };
   struct Caller;
 
@@ -133,6 +141,7 @@ class RpcServer {
   Task<> answer(std::shared_ptr<Caller> caller, Bytes message);
 
   std::map<std::string, Method, std::less<>> methods_;
+  std::map<std::string, Gate, std::less<>> gates_;
   std::function<void(std::shared_ptr<WireLink>)> serve_link_;
   Scope tasks_;
 };
