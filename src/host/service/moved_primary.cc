@@ -32,12 +32,11 @@ Task<WriteId> judge_moved_primary(Station& station, std::string name, std::share
   if (claim && splitter::read_note(station.options.state, volume).find_claim(claim->sum)) claim.reset();
   const auto primary = splitter::open_primary(file);
   NoState state;
-  splitter::Host host{state, station.cluster, splitter::CopyThrottle(0, 0, 1), 1, options.supersedes_until};
+  splitter::Host host{state, station.cluster, splitter::CopyThrottle(0, 0, 1), 1, options.terms()};
   for (const auto& [each, path] : station.options.paths)
     host.named.push_back(splitter::VolumeName::parse(each));
-  if (claim) host.claims = options.claims;
+  if (!claim) host.terms.claims.clear();
   host.checked_first = options.checked_first;
-  host.accepts_unproven = options.accepts_unproven;
   splitter::Replica replica(host, volume, *primary);
   try {
     const VolumeView view = co_await station.cluster.call_leader(

@@ -32,4 +32,13 @@ std::optional<Claim> claim_for(const Claims& claims, const VolumeName& name) {
   return claim;
 }
 
+std::optional<Claim> DiskTerms::claim_for(const VolumeName& name) const {
+  std::optional<Claim> claim = splitter::claim_for(claims, name);
+  if (claim) {
+    claim->order = order;
+    claim->sum ^= order << 1;
+  }
+  return claim;
+}
+
 }  // namespace varve::splitter

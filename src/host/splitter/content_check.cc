@@ -19,7 +19,7 @@ Task<std::optional<VolumeAtPoint>> ContentCheck::find(const VolumeView& view, st
                                                       std::vector<std::string> claimed_for) {
   replica_.host.establish();
   const FindPointRequest request{replica_.name.group, view.id, std::move(point), std::move(claimed_for),
-                                 replica_.host.accepts_unproven};
+                                 replica_.terms.accepts_unproven};
   co_return co_await replica_.host.cluster.call_any(request, 4 * patience, Lane::kBulk);
 }
 

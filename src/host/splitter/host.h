@@ -19,19 +19,22 @@ struct Host {
   ClusterClient& cluster;
   CopyThrottle throttle;
   size_t volumes = 1;
-  Timestamp supersedes_until;  // These two are as in SplitterOptions.
-  Claims claims;
-  Semaphore history_reads{16};  // In MiB of replies.
-  Semaphore comparing{1};       // Volumes, in the background,
-  Semaphore rechecking{8};      // and those whose moments are refused meanwhile.
+  DiskTerms terms;
+  std::map<std::string, DiskTerms> own_terms;  // By GROUP/VOLUME, in place of those.
+  Semaphore history_reads{16};                 // In MiB of replies.
+  Semaphore comparing{1};                      // Volumes, in the background,
+  Semaphore rechecking{8};                     // and those whose moments are refused meanwhile.
   Semaphore checking_content{8};
   std::set<std::string> inherited;  // As in SplitterOptions.
   Semaphore rolling_back{8};        // Volumes, each of which holds one reply.
   Semaphore reading_origins{8};     // Passes.
-  bool fills = false;               // These five are as in SplitterOptions.
-  uint64_t checked_first = 0;
+  uint64_t checked_first = 0;       // These two are as in SplitterOptions.
   std::map<std::string, OlderFill> older_fills;
-  bool accepts_unproven = false;
+
+  const DiskTerms& terms_of(const VolumeName& name) const {
+    const auto own = own_terms.find(name.text());
+    return own == own_terms.end() ? terms : own->second;
+  }
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;
@@ -46,7 +49,7 @@ struct Host {
   BypassFile bypasses{state, cluster};
   std::vector<VolumeName> named;  // These two are as in SplitterOptions.
   std::function<void(const std::string& volume, std::string_view reason)> on_delay;
-  std::map<std::string, SharedRequest> origin_requests;  // By GROUP=SOURCE@POINT.
+  std::map<std::string, SharedRequest> origin_requests;  // By GROUP=SOURCE@POINT, and its order.
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

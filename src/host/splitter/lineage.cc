@@ -106,7 +106,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   const bool is_made_anew =
       !is_vetted_ && (is_emptied_ || replica_.has_another_primary) && view.id == VolumeId{};
   bool is_claimed = false;
-  if (claim_ && replica_.host.fills && (has_claim || is_made_anew)) {
+  if (claim_ && replica_.terms.fills && (has_claim || is_made_anew)) {
     is_claimed = co_await begin_fill(replica_, view, *claim_, patience);
   } else if (has_claim && has_points(view)) {
     is_claimed = co_await begin_check(replica_, content_, view, *claim_, patience);
@@ -123,8 +123,8 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
                          : "leave `--from` out");
   }
   const bool was_left_behind = (note_.lineage != 0 || is_emptied_) && view.id != VolumeId{};
-  const bool has_consent = replica_.host.supersedes_until >= std::max({view.state.written_at, Timestamp(1ns),
-                                                                       replica_.origin.earliest_consent()});
+  const bool has_consent = replica_.terms.supersedes_until >= std::max({view.state.written_at, Timestamp(1ns),
+                                                                        replica_.origin.earliest_consent()});
   if (!is_claimed && !has_consent && !is_vetted_) refuse_awaited_volume(view, has_claim);
   // It goes on from the present, by the operator's choice or since the point has no such volume.
   if (!is_claimed && (has_consent || has_claim) && !is_served && must_follow_others(view))
@@ -202,7 +202,7 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
       claim_ && !has_unused_claim()
           ? "use an empty state directory, since this one has used that `--from` before"
           : fmt::format("add the `--from {}@POINT` that the restore printed", replica_.name.group),
-      is_emptied_ ? "empty" : "stale", replica_.host.fills ? " or is to be filled" : "");
+      is_emptied_ ? "empty" : "stale", replica_.terms.fills ? " or is to be filled" : "");
 }
 
 Task<> Lineage::confirm() {
@@ -236,7 +236,7 @@ void Lineage::refuse_half_a_rollback(const VolumeView& view) {
                                  std::ranges::none_of(note_.rollback_promises, is_of_another))) {
     return;
   }
-  if (replica_.host.supersedes_until <= note_.clean.in_log) {
+  if (replica_.terms.supersedes_until <= note_.clean.in_log) {
     throw Error(ErrorCode::kUsage,
                 "this disk is half rolled back, and its volume has left the group since, so that cannot be "
                 "finished.\nRestore a point onto it, and then add `--supersede {}`",

@@ -46,7 +46,7 @@ class Lineage {
   Replica& replica_;
   Note& note_;
   ContentCheck content_;
-  std::optional<Claim> claim_ = claim_for(replica_.host.claims, replica_.name);
+  std::optional<Claim> claim_ = replica_.terms.claim_for(replica_.name);
   bool has_asked_log_ = false;
   bool is_vetted_ = false;   // This process serves the disk, or has accepted it without the note's word.
   bool is_emptied_ = false;  // It is not as it was left, and holds nothing but zeros.

@@ -119,7 +119,7 @@ Task<> take_over_older_note(Replica& replica, const VolumeView& view, Duration p
   if (!lacks) co_return replica.ask_for_comparison("a splitter of an earlier release crashed");
   if (replica.host.inherited.contains(replica.name.text()))
     co_return replica.distrust({"its old splitter was ended while writes waited"});
-  if (replica.host.supersedes_until >= view.state.clean_at) co_return replica.distrust(kChanged);
+  if (replica.terms.supersedes_until >= view.state.clean_at) co_return replica.distrust(kChanged);
   const std::string& group = replica.name.group;
   const std::optional<Timestamp> point = co_await point_with_every_write(replica, view, patience);
   std::string restore = "Restore nothing onto it: it may also have writes that no point has";

@@ -23,12 +23,13 @@ Task<bool> has_begun(Host& host, const VolumeName& name, const Note& note, Durat
   co_return true;  // It has been moved since.
 }
 
-Task<OriginRequest> survey(Host& host, std::string group, GroupId id, std::string from, Duration patience) {
+Task<OriginRequest> survey(Host& host, std::string group, GroupId id, Claim asked, Duration patience) {
   OriginRequest request{id};
-  co_await parallel_for(host.named.size(), kVolumesAtOnce, [&](size_t index) -> Task<> {
-    const VolumeName& name = host.named[index];
-    const std::optional<Claim> claim = claim_for(host.claims, name);
-    if (name.group != group || !claim || claim->from() != from) co_return;
+  const std::vector<VolumeName> named = host.named;  // That may change meanwhile.
+  co_await parallel_for(named.size(), kVolumesAtOnce, [&](size_t index) -> Task<> {
+    const VolumeName& name = named[index];
+    const std::optional<Claim> claim = host.terms_of(name).claim_for(name);
+    if (name.group != group || !claim || !claim->shares_moment_with(asked)) co_return;
     const Note note = co_await peek_at_note(host.state, name);
     const std::optional<UsedClaim> used = note.find_claim(claim->sum);
     bool is_done = false;
@@ -38,7 +39,7 @@ Task<OriginRequest> survey(Host& host, std::string group, GroupId id, std::strin
       request.earlier = std::max(request.earlier.value_or(Position{}), used->position);
   });
   if (request.earlier == Position{}) {
-    const FillEntry entry = co_await find_in_fill_book(host.state, group + "=" + from);
+    const FillEntry entry = co_await find_in_fill_book(host.state, group + "=" + asked.from());
     if (entry.group == id && entry.position) {
       request.earlier = entry.position;
       request.named_earlier = entry.volumes;
@@ -56,12 +57,13 @@ std::vector<std::string> OriginRequest::sources() const {
 
 Task<OriginPart> OriginPart::take(Replica& replica, const VolumeView& view, Claim claim, Duration patience) {
   const VolumeName& name = replica.name;
-  SharedRequest& shared = replica.host.origin_requests[name.group + "=" + claim.from()];
+  SharedRequest& shared =
+      replica.host.origin_requests[fmt::format("{}={} {}", name.group, claim.from(), claim.order)];
   OriginRequest& request = shared.request;
   OriginPart part{claim, name.volume, &request};
   part.turn = co_await shared.turn.acquire();
   if (request.group != view.group.id)
-    request = co_await survey(replica.host, name.group, view.group.id, claim.from(), patience);
+    request = co_await survey(replica.host, name.group, view.group.id, claim, patience);
   request.volumes[name.volume] = claim.source.volume;
   if (view.awaited && view.awaited->from == claim.from() && !view.awaited->named_with.empty()) {
     part.position = view.awaited->position;

@@ -61,7 +61,7 @@ Task<ChangedRanges> list_changes(Replica& replica, const VolumeView& view, Posit
 Task<PinnedOrigin> pin(Replica& replica, const VolumeView& view, PinOriginRequest request,
                        Duration patience) {
   request.user = replica.name.text();
-  request.accepts_unproven = replica.host.accepts_unproven;
+  request.accepts_unproven = replica.terms.accepts_unproven;
   // So that each new try does not leave another pin.
   request.asked =
       replica.pins_asked.try_emplace({view.group.id, view.state.last_write, request.point}, view.time)
@@ -151,7 +151,7 @@ Task<> fill_from(Replica& replica, const VolumeView& view, OriginPart& part, Dur
   if (!is_older) co_await require_empty(replica, view, part.is_added_later ? UINT64_MAX : kFirstLook);
   // Its ranges are out of date once the volume has been written under this release.
   if (is_older && (older->second.group != view.group.id ||
-                   replica.host.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
+                   replica.terms.supersedes_until < std::max(view.state.written_at, Timestamp(1ns)))) {
     throw Error(
         ErrorCode::kUsage,
         "--finish-fill needs the group that the fill was begun from, and `--supersede {}`\nNothing was "
@@ -224,7 +224,7 @@ void refuse_unprovable_disk(Replica& replica, const VolumeView& view) {
   const OriginDisk& disk = replica.origin;
   const bool can_compare = view.id != VolumeId{} && view.state.phase != VolumePhase::kFirstCopy &&
                            disk.stage() != OriginStage::kRefuted;
-  if (can_compare || replica.host.supersedes_until >= disk.earliest_consent()) return;
+  if (can_compare || replica.terms.supersedes_until >= disk.earliest_consent()) return;
   throw Error(
       ErrorCode::kUsage,
       "this disk was never shown to hold its `--from`, and that check cannot go on\nNothing was "
@@ -287,8 +287,8 @@ Task<> rehearse_fill(Replica& replica, const VolumeView& view, Claim claim, Dura
   co_await require_empty(replica, view);
   OriginRequest request;
   for (const VolumeName& name : replica.host.named) {
-    const std::optional<Claim> other = claim_for(replica.host.claims, name);
-    if (name.group == replica.name.group && other && other->from() == claim.from())
+    const std::optional<Claim> other = replica.host.terms_of(name).claim_for(name);
+    if (name.group == replica.name.group && other && other->shares_moment_with(claim))
       request.volumes[name.volume] = other->source.volume;
   }
   const OriginPart part{claim, replica.name.volume, &request};
@@ -318,10 +318,10 @@ Task<bool> begin_fill(Replica& replica, const VolumeView& view, Claim claim, Dur
 Task<bool> can_resume_unserved(Replica& replica, const VolumeView& view) {
   const Note& note = replica.ledger.note();
   OriginDisk& disk = replica.origin;
-  const std::optional<Claim> claim = claim_for(replica.host.claims, replica.name);
+  const std::optional<Claim> claim = replica.terms.claim_for(replica.name);
   if (!claim || claim->sum != note.claim || note.group != view.group.id) co_return false;
   const bool is_attached = view.state.lineage == note.lineage;
-  if (!replica.host.fills) co_return is_attached&& disk.is_checking();
+  if (!replica.terms.fills) co_return is_attached&& disk.is_checking();
   if (!disk.is_filling() || disk.has_lost_map()) co_return false;
   // Marks follow the attachment, so they show one that the log has lost.
   const std::vector<Range> marks = co_await find_marks(disk.raw());

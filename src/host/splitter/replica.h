@@ -83,6 +83,7 @@ class Replica {
 
   Host& host;
   const VolumeName name;
+  const DiskTerms terms = host.terms_of(name);
   Ledger ledger;
   Sentry sentry;
   OriginDisk origin;

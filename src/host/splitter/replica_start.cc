@@ -38,8 +38,8 @@ Task<> Replica::open() {
   }
   // Beside a `--from`, a `--supersede` is meant for another volume.
   if (const Timestamp earliest = origin.earliest_consent(); earliest != Timestamp{} && !note.origin.is_new &&
-                                                            host.supersedes_until >= earliest &&
-                                                            !claim_for(host.claims, name))
+                                                            terms.supersedes_until >= earliest &&
+                                                            !terms.claim_for(name))
     origin.abandon_check();
   // Release 0.3.0 stored only the first line of an identity.
   if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();

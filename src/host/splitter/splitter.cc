@@ -31,18 +31,12 @@ Task<> keep_hearing_of_nodes(Host& host) {
 }  // namespace
 
 Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options)
-    : host_{state,
-            cluster,
-            CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
-            options.volumes.size(),
-            options.supersedes_until,
-            options.claims},
+    : host_{state, cluster, CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
+            options.volumes.size(), options.terms()},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
   host_.bypasses.marks = options.boot_marks;
   host_.inherited = options.inherited;
-  host_.fills = options.fills;
-  host_.accepts_unproven = options.accepts_unproven;
   host_.checked_first = options.checked_first;
   host_.older_fills = options.older_fills;
   host_.named = options.named;

@@ -40,6 +40,8 @@ struct SplitterOptions {
   std::function<void(const std::string& volume, std::string_view reason)> on_delay = [](auto&, auto) {};
 
   std::vector<VolumeName> named;  // If set, all that it was given, whether or not their primaries opened.
+
+  DiskTerms terms() const { return {supersedes_until, claims, fills, accepts_unproven}; }
 };
 
 class Splitter {
