@@ -19,7 +19,7 @@ Image noise(World& world, size_t length) {
   return bytes;
 }
 
-void put(Image& image, uint64_t offset, ByteView content) { std::ranges::copy(content, &image[offset]); }
+void put(Image& image, uint64_t offset, ByteView content) { copy_bytes(content, &image[offset]); }
 
 }  // namespace
 

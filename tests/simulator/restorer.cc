@@ -26,7 +26,7 @@ class MemoryTarget : public RestoreTarget {
   Task<> reached(Piece /*done*/) override { co_return; }
 
   Task<> write(std::vector<Filled> parts) override {
-    for (const auto& [spot, content] : parts) std::ranges::copy(content.view(), at(spot, content.size()));
+    for (const auto& [spot, content] : parts) copy_bytes(content.view(), at(spot, content.size()));
     co_return;
   }
 

@@ -29,7 +29,7 @@ std::string describe(const Windows& windows) {
 
 void VolumeTruth::Change::apply_to(Image& image) const {
   image.resize(size);
-  std::ranges::copy(content.view(), image.data() + offset);
+  copy_bytes(content.view(), image.data() + offset);
 }
 
 size_t VolumeTruth::add(Change change, Timestamp sent) {

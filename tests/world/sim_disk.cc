@@ -13,7 +13,7 @@ void put(SimDisk::Content& file, uint64_t offset, ByteView content) {
   file.size = std::max(file.size, end);
   if (offset >= file.bytes.size() && is_all_zero(content)) return;
   if (file.bytes.size() < end) file.bytes.resize(end);
-  std::ranges::copy(content, file.bytes.data() + offset);
+  copy_bytes(content, file.bytes.data() + offset);
 }
 
 Bytes get(const SimDisk::Content& file, uint64_t offset, uint64_t length) {

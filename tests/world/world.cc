@@ -14,9 +14,14 @@ void Process::enter(const Callback& action) {
   enter_runtime(outer);
 }
 
-void Process::dispatch(Callback callback) {
-  if (!paused_ && held_.empty() && step_time_ == 0s) return enter(callback);
-  held_.push_back(std::move(callback));
+void Process::run(const Scheduled& event) {
+  if (event.callback) return enter(event.callback);
+  if (const auto live = event.of_timer.lock()) enter(*live);
+}
+
+void Process::dispatch(Scheduled event) {
+  if (!paused_ && held_.empty() && step_time_ == 0s) return run(event);
+  held_.push_back(std::move(event));
   if (!paused_) work_off_held();
 }
 
@@ -27,48 +32,55 @@ void Process::resume() {
 
 void Process::work_off_held() {
   if (std::exchange(is_working_off_, true)) return;
-  world_.schedule(world_.now() + step_time_, [this] {
+  const auto work_off = [this] {
     is_working_off_ = false;
     while (!paused_ && !held_.empty()) {
-      const Callback callback = std::move(held_.front());
+      const Scheduled event = std::move(held_.front());
       held_.pop_front();
-      enter(callback);
+      run(event);
       if (step_time_ > 0s && !held_.empty()) return work_off_held();
     }
-  });
+  };
+  world_.schedule(world_.now() + step_time_, {.callback = work_off});
 }
 
 void Process::post(Callback callback) {
-  world_.schedule(world_.now(),
-                  [this, callback = std::move(callback)]() mutable { dispatch(std::move(callback)); });
+  world_.schedule(world_.now(), {.process = this, .callback = std::move(callback)});
 }
 
 std::unique_ptr<Runtime::Timer> Process::at(Instant when, Callback callback) {
   struct SimTimer : Timer {
     explicit SimTimer(World& in) : world(in) {}
-    ~SimTimer() override { world.events_.erase(key); }
+    ~SimTimer() override {
+      if (auto entry = world.events_.extract(key)) world.take(std::move(entry));
+    }
     World& world;
     World::EventKey key;
     std::shared_ptr<Callback> callback;
   };
   auto timer = std::make_unique<SimTimer>(world_);
   timer->callback = std::make_shared<Callback>(std::move(callback));
-  timer->key = world_.schedule(when + steady_lag_, [this, weak = std::weak_ptr(timer->callback)] {
-    dispatch([weak] {
-      if (const auto live = weak.lock()) (*live)();
-    });
-  });
+  timer->key = world_.schedule(when + steady_lag_, {.process = this, .of_timer = timer->callback});
   return timer;
 }
 
 void Process::submit(Pool /*pool*/, Callback job) {
-  world_.schedule(world_.now() + world_.between(1us, 200us), std::move(job));
+  world_.schedule(world_.now() + world_.between(1us, 200us), {.callback = std::move(job)});
 }
 
-World::EventKey World::schedule(Instant when, Runtime::Callback callback) {
+World::EventKey World::schedule(Instant when, Scheduled event) {
   const EventKey key{std::max(when, now_), ++scheduled_};
-  events_.emplace(key, std::move(callback));
+  if (spare_entries_.empty()) return events_.emplace(key, std::move(event)).first->first;
+  Events::node_type& entry = spare_entries_.back();
+  entry.key() = key;
+  entry.mapped() = std::move(event);
+  events_.insert(std::move(entry));
+  spare_entries_.pop_back();
   return key;
+}
+
+Scheduled World::take(Events::node_type entry) {
+  return std::move(spare_entries_.emplace_back(std::move(entry)).mapped());
 }
 
 void World::take_in(World& past) {
@@ -81,10 +93,12 @@ void World::step() {
   const bool is_pasts_turn = past_ != nullptr && !past_->events_.empty() &&
                              past_->events_.begin()->first.first + past_lag_ < events_.begin()->first.first;
   auto& events = is_pasts_turn ? past_->events_ : events_;
-  auto event = events.extract(events.begin());
-  now_ = event.key().first + (is_pasts_turn ? past_lag_ : Duration{});
+  auto entry = events.extract(events.begin());
+  now_ = entry.key().first + (is_pasts_turn ? past_lag_ : Duration{});
   if (past_ != nullptr) past_->now_ = now_ - past_lag_;
-  event.mapped()();
+  Scheduled event = (is_pasts_turn ? *past_ : *this).take(std::move(entry));
+  if (event.process == nullptr) return event.callback();
+  event.process->dispatch(std::move(event));
 }
 
 void World::run(const std::function<Task<>()>& main, Duration limit) {

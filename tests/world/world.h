@@ -5,12 +5,22 @@
 #include <map>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "base/runtime/scope.h"
 
 namespace varve::sim {
 
+class Process;
 class World;
+
+// What happens at one instant. Allocations are most of what the sanitizers cost, so it wraps no callback in
+// another.
+struct Scheduled {
+  Process* process = nullptr;  // Without one, `callback` runs even during a pause.
+  Runtime::Callback callback;
+  std::weak_ptr<Runtime::Callback> of_timer;  // Runs if there is no `callback`, and the timer still lives.
+};
 
 // One process's event loop and clocks. To kill the process, destroy the objects that own its tasks.
 class Process : public Runtime {
@@ -39,7 +49,10 @@ class Process : public Runtime {
   const std::string& name() const { return name_; }
 
  private:
-  void dispatch(Callback callback);
+  friend class World;
+
+  void dispatch(Scheduled event);
+  void run(const Scheduled& event);
   void work_off_held();
 
   World& world_;
@@ -49,7 +62,7 @@ class Process : public Runtime {
   Duration step_time_{};
   bool paused_ = false;
   bool is_working_off_ = false;
-  std::deque<Callback> held_;
+  std::deque<Scheduled> held_;
 };
 
 // Declare it before everything that runs in it.
@@ -80,7 +93,10 @@ class World {
   friend class Process;
   using EventKey = std::pair<Instant, uint64_t>;
 
-  EventKey schedule(Instant when, Runtime::Callback callback);
+  using Events = std::map<EventKey, Scheduled>;
+
+  EventKey schedule(Instant when, Scheduled event);
+  Scheduled take(Events::node_type entry);
 
   void step();
 
@@ -89,7 +105,8 @@ class World {
   std::mt19937_64 random_;
   Instant now_{1h};
   uint64_t scheduled_ = 0;
-  std::map<EventKey, Runtime::Callback> events_;
+  std::vector<Events::node_type> spare_entries_;
+  Events events_;
   std::deque<Process> processes_;
   Process& main_ = add_process("main");
 };
