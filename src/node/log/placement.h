@@ -85,6 +85,10 @@ struct UnheardCopy {
 struct EpochEnd {
   Position shared;  // Up to here, every copy's saved writes are in the log.
   LogMark last;     // So they are up to here, on a copy that has this very record.
+
+  // Of the snapshot that opened the next epoch.
+  Position resumed;
+  Timestamp time;
 };
 
 // See noted_vouches.h.
