@@ -34,6 +34,7 @@ struct WritesFrame {
   WriteId acknowledged;  // If the log lacks this one it has lost saved writes, and the answer is kInGap.
   Timestamp wall_time;   // The host's, when it sends.
   Duration lead_at_most = 24h;  // Its clock when the last answer came, less that answer's label.
+  ClockSample heard;            // That answer's, also if it came on an earlier channel.
 };
 
 // From a leader: records with consecutive positions, or none. The refusal is kFenced if the epoch is sealed

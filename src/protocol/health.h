@@ -80,6 +80,8 @@ struct HealthRequest {
   bool try_store = false;  // From a node: for a while, find out whether the store works even if idle.
   bool try_disk = false;   // The same for how quick the journal's disk is.
   Duration waited{};       // The longest that its logs have waited for this node since it last asked.
+  uint64_t life = 0;       // These two are the asking node's, as in NodeHealth.
+  Duration steady_time{};
 };
 
 }  // namespace varve

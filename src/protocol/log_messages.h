@@ -5,6 +5,7 @@
 #include <set>
 
 #include "clients/net/rpc.h"
+#include "protocol/clock_sample.h"
 #include "stored/format/group.h"
 #include "stored/format/group_state.h"
 
@@ -129,6 +130,8 @@ struct WriteReply {
 
   // A write with a later label must not be acknowledged yet: see bypass_rule.h.
   Timestamp promised_until = Timestamp::max();
+
+  ClockSample clock;  // When it was sent.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.
