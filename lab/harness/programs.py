@@ -43,7 +43,7 @@ def run_family(*command: object, expect: int | None = 0, timeout: float, **optio
     words = [str(word) for word in command]
     with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as err:
         process = subprocess.Popen(
-            words, stdin=subprocess.DEVNULL, stdout=out, stderr=err, process_group=0, **options
+            words, stdin=subprocess.DEVNULL, stdout=out, stderr=err, start_new_session=True, **options
         )
         try:
             process.wait(timeout)
