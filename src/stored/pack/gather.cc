@@ -34,7 +34,8 @@ void Gather::add(PackRange frame, std::vector<Fragment> fragments) {
 Task<> Gather::look_ahead(PackRange range) {
   const auto tail = co_await frames_.tail(range.pack);
   std::set<PackId> packs;
-  for (const PackRange& base : tail->directory.frames_of(range).front().bases) {
+  const auto frames = tail->directory.frames_of(range);
+  for (const PackRange& base : frames.front().bases) {
     if (base.pack != range.pack && packs.insert(base.pack).second && packs.size() > kFewPacks) co_return;
   }
   for (const PackId pack : packs) {
