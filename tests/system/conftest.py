@@ -33,8 +33,8 @@ for ignored in (signal.SIGHUP, signal.SIGINT):
     if signal.getsignal(ignored) == signal.SIG_IGN:
         ctypes.CDLL(None).signal(ignored, None)
 
-# With autogroups Linux shares the processor between sessions first, and each daemon of a lab has its own. In one
-# session, all the workers' splitters, loads and restores together would count for as much as one etcd.
+# With autogroups Linux shares the processor between sessions first, and each daemon of a lab has its own. In
+# one session, all the workers' splitters, loads and restores together would count for as much as one etcd.
 if "PYTEST_XDIST_WORKER" in os.environ and os.getpgid(0) != os.getpid():
     os.setsid()
 
