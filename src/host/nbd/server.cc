@@ -31,6 +31,8 @@ class Server::Impl {
 
   size_t client_count() const { return clients_.size(); }
 
+  Exports& exports() { return house_.exports; }
+
   std::set<std::string> exports_in_use() const {
     std::set<std::string> names;
     for (const Client& client : clients_) {
@@ -148,6 +150,8 @@ Server::~Server() = default;
 const Acceptor& Server::acceptor() const { return impl_->acceptor(); }
 std::set<std::string> Server::exports_in_use() const { return impl_->exports_in_use(); }
 size_t Server::client_count() const { return impl_->client_count(); }
+void Server::add_export(const std::string& name, Export& added) { impl_->exports()[name] = &added; }
+void Server::remove_export(const std::string& name) { impl_->exports().erase(name); }
 Task<> Server::pause() { return impl_->pause(); }
 void Server::resume() { impl_->resume(); }
 Task<Connections> Server::surrender() { return impl_->surrender(); }

@@ -51,6 +51,10 @@ class Server {
   std::set<std::string> exports_in_use() const;
   size_t client_count() const;
 
+  // One that is removed must have no client. It need not outlive those that wait for its start.
+  void add_export(const std::string& name, Export& added);
+  void remove_export(const std::string& name);
+
   // Returns once no request is in progress. Until resume() none begins, and new clients wait. A client that
   // is slow to settle holds up the others only briefly. Call resume() if this is cancelled.
   Task<> pause();

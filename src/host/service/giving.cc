@@ -6,6 +6,7 @@
 
 #include "clients/net/protocol_version.h"
 #include "host/service/handover.h"
+#include "host/service/volume_orders.h"
 
 namespace varve::service {
 namespace {
@@ -22,6 +23,7 @@ constexpr size_t kSpareDescriptors = 16;
 struct Successor {
   std::unique_ptr<LocalLink> link;
   Wish wish;
+  Semaphore::Permit keeps_the_list;
 };
 
 Task<Wish> hear_wish(Station& station, LocalLink& link) {
@@ -48,6 +50,7 @@ Task<std::optional<Successor>> await_successor(Station& station) {
   for (;; co_await sleep_for(10ms)) {
     try {
       Successor successor{co_await LocalLink::accept(station.door)};
+      successor.keeps_the_list = co_await station.changing.acquire();
       successor.wish = co_await with_timeout(kWishLimit, "it", hear_wish(station, *successor.link));
       co_return successor;
     } catch (const Error& error) {
@@ -239,11 +242,14 @@ class Handover {
 }  // namespace
 
 Task<std::optional<pid_t>> serve_until_replaced(Station& station, Promise<> stop) {
+  Scope taking_orders;
+  taking_orders.spawn(take_volume_orders(station));
   while (auto successor = co_await race(await_end(station, stop), await_successor(station))) {
     if (!co_await Handover(station, *successor).run()) continue;
     successor->link->leave_open();
     co_return successor->link->peer().id();
   }
+  taking_orders.cancel();
   co_await station.drain();
   co_return std::nullopt;
 }

@@ -28,11 +28,12 @@ class NoState : public Disk {
 Task<WriteId> judge_moved_primary(Station& station, std::string name, std::shared_ptr<Descriptor> file) {
   const splitter::SplitterOptions& options = station.options.splitter;
   const auto volume = splitter::VolumeName::parse(name);
-  std::optional<splitter::Claim> claim = splitter::claim_for(options.claims, volume);
+  const splitter::DiskTerms terms = station.terms_of(name);
+  std::optional<splitter::Claim> claim = terms.claim_for(volume);
   if (claim && splitter::read_note(station.options.state, volume).find_claim(claim->sum)) claim.reset();
   const auto primary = splitter::open_primary(file);
   NoState state;
-  splitter::Host host{state, station.cluster, splitter::CopyThrottle(0, 0, 1), 1, options.terms()};
+  splitter::Host host{state, station.cluster, splitter::CopyThrottle(0, 0, 1), 1, terms};
   for (const auto& [each, path] : station.options.paths)
     host.named.push_back(splitter::VolumeName::parse(each));
   if (!claim) host.terms.claims.clear();
@@ -43,7 +44,7 @@ Task<WriteId> judge_moved_primary(Station& station, std::string name, std::share
         volume.group, DescribeVolumeRequest{.volume = volume.volume}, kClusterPatience);
     if (!claim) {
       co_await splitter::Lineage(replica).claim(view, false, kClusterPatience);
-    } else if (!options.fills) {
+    } else if (!terms.fills) {
       co_await splitter::rehearse_check(replica, view, *claim, kClusterPatience);
     } else if (!options.older_fills.contains(name)) {
       co_await splitter::rehearse_fill(replica, view, *claim, kClusterPatience);

@@ -1,11 +1,15 @@
 #include "host/service/station.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/io/kept_program.h"
 #include "host/nbd/connections.h"
 #include "host/service/bypass_door.h"
 #include "host/service/door.h"
+#include "host/service/primary_claim.h"
 #include "host/service/standby.h"
 
 namespace varve::service {
@@ -17,13 +21,70 @@ constexpr Duration kDrainLimit = 10s;
 // For the first primary that does not open. It halves with each one, so all of them cost under twice that.
 constexpr Duration kPatienceWithPrimary = 1500ms;
 
+// Each time a process with threads outgrows its table of open files, they all wait for some tens of
+// milliseconds. This much is enough for 2,048 volumes.
+void make_room_for_files() {
+  constexpr rlim_t kFiles = 32'768;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const int high =
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(limit.rlim_cur, kFiles) - 1));
+  if (high >= 0) ::close(high);
+}
+
 }  // namespace
+
+Station::Station(StationOptions given, ClusterClient& client) : options(std::move(given)), cluster(client) {
+  make_room_for_files();
+  recall_volumes();
+}
+
+void Station::recall_volumes() {
+  list = read_volume_list(options.state);
+  is_list_unsaved = list.yield_to(command_line);
+  name_volumes();
+}
+
+void Station::name_volumes() {
+  options.paths = list.applied_to(command_line);
+  options.splitter.may_idle = command_line.empty() || !list.added.empty() || !list.removed.empty();
+  options.splitter.named.clear();
+  std::vector<std::string> names;
+  for (const auto& [name, path] : options.paths) {
+    names.push_back(name);
+    options.splitter.named.push_back(splitter::VolumeName::parse(name));
+  }
+  options.on_named(names);
+  if (volumes) volumes->name_volumes(options.splitter.named);
+}
+
+splitter::DiskTerms Station::terms_of(const std::string& name) const {
+  return list.added.contains(name) ? list.added.at(name).terms : options.splitter.terms();
+}
+
+splitter::ProtectedVolume Station::describe(const std::string& name) const {
+  splitter::ProtectedVolume volume{splitter::VolumeName::parse(name), primaries.at(name).get()};
+  if (list.added.contains(name)) volume.terms = list.added.at(name).terms;
+  return volume;
+}
+
+std::unique_ptr<splitter::FilePrimary> Station::begin_to_open(const std::string& name,
+                                                              std::shared_ptr<UseCheck> check,
+                                                              std::optional<Promise<>> leave) const {
+  const splitter::DiskTerms terms = terms_of(name);
+  PrimaryRequest request{name, options.paths.at(name), options.state};
+  request.is_vouched_for =
+      terms.claim_for(splitter::VolumeName::parse(name)) || terms.supersedes_until != Timestamp{};
+  return splitter::begin_to_open_primary(
+      [request, check = std::move(check)] { return claim_primary(request, *check); }, std::move(leave));
+}
 
 Task<> Station::start() {
   nbd::Server::check(options.server);
   if (has_kept_program(options.state) && co_await runs_older_release(cluster))
     run_kept_program(options.state);
   const Instant began = now();
+  recall_volumes();
   co_await open_primaries();
   state.emplace(options.state);
   report_to_upgrade();
@@ -43,7 +104,7 @@ Task<> Station::open_primaries() {
   Duration patience = kPatienceWithPrimary;
   for (const auto& [name, path] : options.paths) {
     try {
-      auto primary = splitter::begin_to_open_primary(path, use_check);
+      auto primary = begin_to_open(name, use_check);
       co_await race(primary->wait_until_open(), sleep_for(patience));
       if (!primary->file()) {
         report_hung_primary(name);
@@ -53,7 +114,7 @@ Task<> Station::open_primaries() {
       primaries.emplace(name, std::move(primary));
     } catch (const Error& error) {
       options.splitter.on_failure(name, error.what());
-      if (primaries.empty() && name == options.paths.rbegin()->first) throw;
+      if (!options.splitter.may_idle && primaries.empty() && name == options.paths.rbegin()->first) throw;
       spdlog::error("cannot protect {}: {}", name, error.what());
     }
   }
@@ -78,8 +139,7 @@ void Station::make_volumes() {
   splitter::SplitterOptions settings = options.splitter;
   settings.inherited = inherited;
   settings.boot_marks = splitter::marks_in_kernel(options.state);
-  for (const auto& [name, primary] : primaries)
-    settings.volumes.push_back({splitter::VolumeName::parse(name), primary.get()});
+  for (const auto& [name, primary] : primaries) settings.volumes.push_back(describe(name));
   volumes.emplace(*state, cluster, settings);
   bypassing_.spawn(answer_bypasses(*this));
 }

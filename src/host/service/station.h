@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/io/local_disk.h"
+#include "host/service/volume_list.h"
 #include "host/splitter/file_primary.h"
 #include "host/splitter/splitter.h"
 
@@ -10,14 +11,29 @@ namespace varve::service {
 struct StationOptions {
   std::filesystem::path state;
   nbd::ServerOptions server;
-  std::map<std::string, std::string> paths;       // Of the primaries, by GROUP/VOLUME.
+  PrimaryPaths paths;
   splitter::SplitterOptions splitter;             // Without its volumes.
   std::function<void()> on_standing_by = [] {};   // It will replace the running splitter at the upgrade.
   std::function<void()> on_ending_other = [] {};  // It is about to end that one.
+  std::function<void(const std::vector<std::string>&)> on_named = [](auto&) {};  // All of `paths`, anew.
 };
 
 struct Station {
-  Station(StationOptions given, ClusterClient& client) : options(std::move(given)), cluster(client) {}
+  Station(StationOptions given, ClusterClient& client);
+
+  // Reads `list` again. It stays as it is while the splitter that runs has a successor at its door.
+  void recall_volumes();
+
+  // Makes the options follow `list`.
+  void name_volumes();
+
+  splitter::DiskTerms terms_of(const std::string& name) const;
+  splitter::ProtectedVolume describe(const std::string& name) const;  // One of `primaries`.
+
+  // As splitter::begin_to_open_primary(). Nobody else may use `check` until it is open.
+  std::unique_ptr<splitter::FilePrimary> begin_to_open(const std::string& name,
+                                                       std::shared_ptr<UseCheck> check,
+                                                       std::optional<Promise<>> leave = {}) const;
 
   // An ordinary start. Returns once it serves.
   Task<> start();
@@ -40,8 +56,12 @@ struct Station {
   // Leaves only the primaries. Without stop() before it, the next start sees a crash.
   void close();
 
-  const StationOptions options;
+  StationOptions options;
   ClusterClient& cluster;
+  const PrimaryPaths command_line = options.paths;
+  VolumeList list;
+  bool is_list_unsaved = false;  // The command line has overtaken some of it.
+  Semaphore changing{1};         // Held while `list` changes, and by a successor.
   std::map<std::string, std::unique_ptr<splitter::FilePrimary>> primaries;  // Without those refused at once.
   std::shared_ptr<Descriptor> door;                                         // Where successors call.
   std::optional<LocalDisk> state;

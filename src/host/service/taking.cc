@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <unistd.h>
 
 #include <csignal>
 
@@ -28,7 +27,6 @@ constexpr Duration kPrimaryLimit = 15s;
 constexpr Duration kStopLimit = 3s;
 constexpr Duration kExitLimit = 15s;  // A thread that cannot be killed keeps its process from ending.
 constexpr size_t kQuestionsAtOnce = 32;
-constexpr size_t kFilesForEachVolume = 8;
 
 // The door and the listener come before the primaries.
 constexpr size_t kFirstPrimary = 2;
@@ -53,12 +51,6 @@ Task<> end_peer(LocalLink& link) {
   if (!link.peer().signal(SIGTERM) && (link.peer().id() == 0 || !link.peer().has_ended()))
     throw Error(ErrorCode::kFailed, "cannot end the old splitter, so restart it");
   while (!link.peer().has_ended()) co_await sleep_for(10ms);
-}
-
-// Each time a process with threads outgrows its table of open files, they all wait for some tens of
-// milliseconds.
-void make_room_for_files(const Descriptor& any, size_t count) {
-  if (const int high = ::fcntl(any.number(), F_DUPFD_CLOEXEC, count); high >= 0) ::close(high);
 }
 
 class Takeover {
@@ -175,12 +167,12 @@ class Takeover {
         parcel.files.size() != kFirstPrimary + inventory_.open.size())
       throw Error(ErrorCode::kFailed, "its release is too different from this one: restart it instead");
     station_.door = parcel.files[0];
+    station_.recall_volumes();
     connections_.tls = nbd::load_tls(options_.server);
     wish_.keeps_listener = nbd::Acceptor::place_of(options_.server) == inventory_.listening_place;
     connections_.acceptor = wish_.keeps_listener
                                 ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
                                 : listen_anew();
-    make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
   }
 
@@ -240,14 +232,14 @@ class Takeover {
         if (inventory_.open[same.mapped()] == name) wish_.kept.insert(name);
         co_return;
       }
-      const auto& primary = station_.primaries[name] = splitter::begin_to_open_primary(path, use_check);
+      const auto& primary = station_.primaries[name] = station_.begin_to_open(name, use_check);
       co_await primary->wait_until_open();
       files_[name] = primary->file();
     };
     for (const auto& [name, path] : options_.paths) {
       if (inventory_.opening.contains(name)) {
         station_.primaries[name] =
-            splitter::begin_to_open_primary(path, std::make_shared<UseCheck>(), other_has_gone_);
+            station_.begin_to_open(name, std::make_shared<UseCheck>(), other_has_gone_);
         station_.report_hung_primary(name);
         continue;
       }
@@ -265,7 +257,8 @@ class Takeover {
         spdlog::error("cannot protect {}: {}", name, error.what());
       }
     }
-    if (files_.empty()) throw Error(ErrorCode::kFailed, "no primary can be opened");
+    if (files_.empty() && !options_.splitter.may_idle)
+      throw Error(ErrorCode::kFailed, "no primary can be opened");
   }
 
   // If this one fails, the other would not serve them, so their groups must not have heard of them.
@@ -278,8 +271,7 @@ class Takeover {
         continue;
       }
       file.reset();
-      primary = splitter::begin_to_open_primary(options_.paths.at(name), std::make_shared<UseCheck>(),
-                                                has_taken_over_);
+      primary = station_.begin_to_open(name, std::make_shared<UseCheck>(), has_taken_over_);
     }
   }
 

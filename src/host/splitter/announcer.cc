@@ -12,11 +12,14 @@ constexpr Duration kLastPatience = 1s;
 
 }  // namespace
 
-Announcer::Announcer(ClusterClient& cluster, std::string version, const std::vector<std::string>& volumes)
-    : cluster_(cluster), announcement_{std::move(version)} {
+void Announcer::name_volumes(const std::vector<std::string>& volumes) {
+  auto failures = std::exchange(announcement_.volumes, {});
   for (const std::string& volume : volumes) {
-    if (announcement_.volumes.size() < kMostAnnouncedVolumes) announcement_.volumes[volume];
+    if (announcement_.volumes.size() < kMostAnnouncedVolumes)
+      announcement_.volumes[volume] = failures[volume];
   }
+  ++changes_;
+  changed_.notify();
 }
 
 void Announcer::begin() {

@@ -8,7 +8,13 @@ namespace varve::splitter {
 
 class Announcer {
  public:
-  Announcer(ClusterClient& cluster, std::string version, const std::vector<std::string>& volumes);
+  Announcer(ClusterClient& cluster, std::string version, const std::vector<std::string>& volumes = {})
+      : cluster_(cluster), announcement_{std::move(version)} {
+    name_volumes(volumes);
+  }
+
+  // All that it is to protect now.
+  void name_volumes(const std::vector<std::string>& volumes);
 
   // It is silent until then.
   void begin();

@@ -50,11 +50,11 @@ BypassOutcome judge(const Group& group) {
 
 }  // namespace
 
-Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::string user) {
+Task<BypassOutcomes> bypass_logs(Host& host, std::vector<Volume*> volumes, std::string user) {
   co_await host.bypasses.open();
   std::map<std::string, Group> groups;
-  for (Volume& volume : volumes) {
-    if (!volume.has_ended()) groups[volume.name().group].push_back(&volume.protection());
+  for (Volume* volume : volumes) {
+    if (!volume->has_ended()) groups[volume->name().group].push_back(&volume->protection());
   }
   BypassOutcomes outcomes;
   std::multiset<std::string>& ordered = host.bypasses.ordered;
@@ -88,8 +88,8 @@ Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::s
     outcomes[name] = judge(groups[name]);  // The log may have spoken during the save.
     if (outcomes[name].kind != Kind::kBypassed) return false;
     spdlog::warn("{}: {:?} has ordered a bypass: going on alone, inside a gap", name, act.user);
-    for (Volume& volume : volumes) {
-      if (volume.name().group == name) volume.protection().go_alone();
+    for (Volume* volume : volumes) {
+      if (volume->name().group == name) volume->protection().go_alone();
     }
     return true;
   });

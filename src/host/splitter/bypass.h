@@ -1,9 +1,9 @@
 // `varve bypass`: frees the writes of each group whose log does not answer. See docs/overload.md.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/runtime/task.h"
 
@@ -20,6 +20,6 @@ struct BypassOutcome {
 using BypassOutcomes = std::map<std::string, BypassOutcome>;  // By group.
 
 // Throws if the state directory cannot record it, and then frees nothing.
-Task<BypassOutcomes> bypass_logs(Host& host, std::deque<Volume>& volumes, std::string user);
+Task<BypassOutcomes> bypass_logs(Host& host, std::vector<Volume*> volumes, std::string user);
 
 }  // namespace varve::splitter

@@ -23,6 +23,8 @@ class CopyThrottle {
   // A rate of zero is no limit.
   CopyThrottle(uint64_t bytes_per_second, uint64_t head_start, size_t volumes);
 
+  void share_among(size_t volumes) { volumes_ = std::max<size_t>(volumes, 1); }
+
   Task<> admit(uint64_t bytes);
 
   // How much one volume's copy may have unsaved.

@@ -312,10 +312,8 @@ std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& fil
   return std::make_unique<ThreadedPrimary>(file, most);
 }
 
-std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
-                                                   std::shared_ptr<UseCheck> check,
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::function<std::shared_ptr<Descriptor>()> claim,
                                                    std::optional<Promise<>> leave) {
-  auto claim = [path = std::move(path), check = std::move(check)] { return claim_primary(path, *check); };
   return std::make_unique<ThreadedPrimary>(std::move(claim), std::move(leave));
 }
 

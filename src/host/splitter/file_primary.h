@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/io/descriptor.h"
@@ -31,10 +32,9 @@ std::shared_ptr<Descriptor> claim_primary(const std::filesystem::path& path, Use
 std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& file,
                                           uint64_t most = UINT64_MAX);
 
-// Claims and opens it on another thread, since its disk may hang. Nobody else may use `check` until then.
-// It touches nothing before `leave` is set, if that is given.
-std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
-                                                   std::shared_ptr<UseCheck> check,
+// Claims and opens it on another thread, since its disk may hang. It touches nothing before `leave` is set,
+// if that is given.
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::function<std::shared_ptr<Descriptor>()> claim,
                                                    std::optional<Promise<>> leave = {});
 
 // The same for one that is claimed already.

@@ -2,7 +2,7 @@
 // the simulator runs it as it is. Destroying it is a crash.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "host/nbd/server.h"
 #include "host/splitter/bypass.h"
@@ -14,7 +14,8 @@ constexpr uint64_t kDefaultCopyRate = 200'000'000;
 
 struct ProtectedVolume {
   VolumeName name;
-  Primary* primary = nullptr;  // It must outlive the splitter.
+  Primary* primary = nullptr;      // It must outlive the volume.
+  std::optional<DiskTerms> terms;  // In place of the splitter's.
 };
 
 struct SplitterOptions {
@@ -41,16 +42,42 @@ struct SplitterOptions {
 
   std::vector<VolumeName> named;  // If set, all that it was given, whether or not their primaries opened.
 
+  // It goes on with no volume to serve, since it may be given one.
+  bool may_idle = false;
+
   DiskTerms terms() const { return {supersedes_until, claims, fills, accepts_unproven}; }
 };
 
 class Splitter {
  public:
-  Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options);
+  Splitter(Disk& state, ClusterClient& cluster, SplitterOptions options);
+  Splitter(const Splitter&) = delete;
+  Splitter& operator=(const Splitter&) = delete;
+  ~Splitter() { cancel_volumes(); }
 
   // Volumes start one by one. Returns once each has started or failed, or a few seconds have passed and one
   // has started. Those count from `began`. Throws if none can be served.
   Task<> start(Instant began = now());
+
+  // The next four are for a splitter that has started, and one at a time. Their names are GROUP/VOLUME.
+
+  // All that it is given, whether or not their primaries open. From then on it may idle.
+  void name_volumes(std::vector<VolumeName> named);
+
+  // Begins to start them.
+  Task<> add(std::vector<ProtectedVolume> added);
+
+  // Throws if a stop would cut something short.
+  void require_removable(const std::string& name);
+
+  // Stops it for good. No client may be able to reach it.
+  Task<> remove(std::string name);
+
+  Volume* find(const std::string& name);
+
+  // For one that it has.
+  bool is_starting(const std::string& name) { return entry_of(name)->is_starting(); }
+  std::optional<Error> failure_of(const std::string& name) { return entry_of(name)->failure; }
 
   // By GROUP/VOLUME. A client of one that is still starting waits.
   nbd::Exports exports();
@@ -75,7 +102,7 @@ class Splitter {
   // Throws once no volume is left to serve.
   Task<> watch_for_failures();
 
-  Task<BypassOutcomes> bypass(std::string user) { return bypass_logs(host_, volumes_, std::move(user)); }
+  Task<BypassOutcomes> bypass(std::string user);
 
   // Thaws whatever is frozen.
   Task<> thaw();
@@ -88,17 +115,31 @@ class Splitter {
   Task<> stop_for_successor(const std::set<std::string>& kept);
 
  private:
-  Task<> run(Volume& volume);
-  void give_up(Error reason);
+  struct Entry {
+    Entry(Host& host, const ProtectedVolume& given) : volume(host, given.name, *given.primary) {}
+    bool is_starting() const { return !has_started && !failure; }
 
+    Volume volume;
+    bool has_started = false;
+    std::optional<Error> failure;
+    Scope running;
+  };
+
+  std::list<Entry>::iterator entry_of(const std::string& name);
+  std::vector<Volume*> all_volumes();
+  Entry& enter(const ProtectedVolume& given);
+  bool add_freezer(const std::string& group);
+  void count_volumes(size_t count);
+  Task<> run(Entry& entry);
+  void give_up(Entry& entry, Error reason);
+  bool has_given_up() const;
+  void cancel_volumes();
+
+  SplitterOptions options_;
   Host host_;
-  decltype(SplitterOptions::on_failure) on_failure_;
-  decltype(SplitterOptions::on_start) on_start_;
-  std::deque<Volume> volumes_;
+  std::list<Entry> entries_;
   std::map<std::string, Freezer> freezers_;
-  size_t started_ = 0;
-  size_t starting_ = 0;
-  size_t failed_ = 0;
+  size_t bypasses_ = 0;  // That are being carried out.
   std::optional<Error> last_failure_;
   Signal changed_;
   Scope running_;

@@ -28,6 +28,7 @@ class Volume : public nbd::Export {
   bool has_ended() const { return protection_.has_ended(); }
   std::string trouble() const { return replica_.trouble(); }
   bool is_protected() const { return protection_.is_protected(); }
+  bool has_clients() const { return clients_ > 0; }
   bool is_reshaping() const { return reshaping_.in_use() > 0; }
 
   // Whether it is still starting, or a write has waited for the cluster for a while.

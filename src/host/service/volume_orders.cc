@@ -1,0 +1,245 @@
+#include "host/service/volume_orders.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/runtime/background.h"
+#include "host/service/door.h"
+#include "host/service/volume_door.h"
+
+namespace varve::service {
+namespace {
+
+using splitter::VolumeName;
+
+constexpr Duration kClusterPatience = 10s;
+constexpr Duration kTimeToOpen = 15s;
+constexpr Duration kTimeToHangUp = 1s;  // For a client that has just gone to be missed.
+constexpr Duration kBetweenLooks = 5ms;
+
+Task<> change_list(Station& station, VolumeList list) {
+  co_await save_volume_list(*station.state, list);
+  station.list = std::move(list);
+  station.is_list_unsaved = false;
+  station.name_volumes();
+}
+
+Task<> require_group(ClusterClient& cluster, std::string name) {
+  const VolumeName parts = VolumeName::parse(name);
+  const DescribeVolumeRequest request{.volume = parts.volume, .needs_etcd = true};
+  co_await cluster.call_leader(parts.group, request, kClusterPatience);
+}
+
+bool is_in_service(Station& station, const std::string& name) {
+  return station.volumes->find(name) != nullptr && !station.volumes->failure_of(name);
+}
+
+Task<> close_primary(Station& station, std::string name) {
+  auto entry = station.primaries.extract(name);
+  if (!entry) co_return;
+  // The last close of a device waits for its disk.
+  auto close = [open = entry.mapped()->source()]() mutable { open.reset(); };
+  entry = {};
+  co_await race(in_background(std::move(close)), sleep_for(kTimeToOpen));
+}
+
+// It stays in the list.
+Task<> stop_serving(Station& station, std::string name) {
+  if (const splitter::Volume* volume = station.volumes->find(name)) {
+    const auto is_in_use = [&] {
+      return volume->has_clients() || station.server->exports_in_use().contains(name);
+    };
+    for (const Instant end = now() + kTimeToHangUp; is_in_use(); co_await sleep_for(kBetweenLooks)) {
+      if (now() > end) throw Error(ErrorCode::kFailed, "{} has a client: disconnect it first", name);
+    }
+    station.volumes->require_removable(name);
+    station.server->remove_export(name);
+    co_await station.volumes->remove(name);
+  }
+  co_await close_primary(station, name);
+}
+
+// Whether the order asks for more than the splitter does already.
+bool is_news(Station& station, const std::string& name, const AddedVolume& wanted) {
+  if (!station.options.paths.contains(name)) return true;
+  const std::string& path = station.options.paths.at(name);
+  if (std::filesystem::absolute(path) != wanted.path)
+    throw Error(ErrorCode::kExists, "{} has the primary {}: remove the volume first", name, path);
+  if (!is_in_service(station, name)) return true;
+  const auto claim = wanted.terms.claim_for(VolumeName::parse(name));
+  const auto present = station.terms_of(name).claim_for(VolumeName::parse(name));
+  if (claim && (!present || present->from() != claim->from()))
+    throw Error(ErrorCode::kExists, "{} is served already, and not from {}: remove it first", name,
+                claim->from());
+  return false;
+}
+
+class Addition {
+ public:
+  Addition(Station& station, AddedVolumes volumes) : station_(station), wanted_(std::move(volumes)) {}
+
+  // Returns those that it has started. One that is refused is left as it was, and the others stay.
+  Task<std::vector<std::string>> run() {
+    for (const auto& [name, volume] : wanted_) {
+      try {
+        co_await require_group(station_.cluster, name);
+      } catch (const Error& error) {
+        throw Error(error.code(), "nothing was changed: cannot protect {}: {}", name, error.what());
+      }
+    }
+    co_await begin();
+    for (const auto& [name, volume] : wanted_) {
+      while (is_starting(name)) co_await sleep_for(kBetweenLooks);
+    }
+    co_await take_back_failures();
+    for (const std::string& name : news_) spdlog::info("{} was added, and is served", name);
+    co_return news_;
+  }
+
+ private:
+  Task<> begin() {
+    const auto turn = co_await station_.changing.acquire();
+    VolumeList list = before_ = station_.list;
+    const uint64_t order = runtime().random() | 1;
+    for (auto& [name, volume] : wanted_) {
+      if (!is_news(station_, name, volume)) continue;
+      news_.push_back(name);
+      volume.terms.order = order;
+      list.added[name] = volume;
+    }
+    if (news_.empty()) co_return;
+    for (const std::string& name : news_) co_await stop_serving(station_, name);
+    co_await change_list(station_, std::move(list));
+    const Promise<> outcome;
+    co_await deliver(start(), outcome);
+    if (station_.volumes->find(news_.front()) == nullptr) co_await take_back(news_);
+    co_await outcome.get();
+  }
+
+  Task<> start() {
+    const auto use_check = std::make_shared<UseCheck>();
+    std::vector<splitter::ProtectedVolume> added;
+    for (const std::string& name : news_) {
+      const auto& primary = station_.primaries[name] = station_.begin_to_open(name, use_check);
+      try {
+        co_await with_timeout(kTimeToOpen, "opening its primary", primary->wait_until_open());
+      } catch (const Error& error) {
+        throw Error(error.code(), "cannot protect {}: {}", name, error.what());
+      }
+      added.push_back(station_.describe(name));
+    }
+    co_await station_.volumes->add(std::move(added));
+    for (const std::string& name : news_) station_.server->add_export(name, *station_.volumes->find(name));
+  }
+
+  // There are no volumes while a successor tries to take over.
+  bool is_starting(const std::string& name) {
+    return !station_.volumes ||
+           (station_.volumes->find(name) != nullptr && station_.volumes->is_starting(name));
+  }
+
+  Task<> take_back_failures() {
+    const auto turn = co_await station_.changing.acquire();
+    std::optional<ErrorCode> code;
+    std::vector<std::string> reasons;
+    std::vector<std::string> failed;
+    for (const auto& [name, volume] : wanted_) {
+      if (is_in_service(station_, name)) continue;
+      const bool is_there = station_.volumes->find(name) != nullptr;
+      const Error failure = (is_there ? station_.volumes->failure_of(name) : std::nullopt)
+                                .value_or(Error(ErrorCode::kFailed, "{} was removed meanwhile", name));
+      code = code.value_or(failure.code());
+      reasons.emplace_back(failure.what());
+      if (is_there && std::erase(news_, name) > 0) failed.push_back(name);
+    }
+    if (!code) co_return;
+    if (!failed.empty()) co_await take_back(failed);
+    if (!news_.empty()) reasons.push_back(fmt::format("These were added: {}", fmt::join(news_, ", ")));
+    throw Error(*code, "{}", fmt::join(reasons, "\n"));
+  }
+
+  Task<> take_back(std::vector<std::string> names) {
+    VolumeList list = station_.list;
+    for (const std::string& name : names) {
+      co_await stop_serving(station_, name);
+      list.added.erase(name);
+      if (before_.added.contains(name)) list.added[name] = before_.added.at(name);
+    }
+    co_await change_list(station_, std::move(list));
+  }
+
+  Station& station_;
+  AddedVolumes wanted_;
+  VolumeList before_;
+  std::vector<std::string> news_;
+};
+
+Task<bool> remove_volume(Station& station, std::string name) {
+  const auto turn = co_await station.changing.acquire();
+  if (!station.options.paths.contains(name)) co_return false;
+  // A log that had not heard of the stop would go on waiting for this host.
+  const splitter::Volume* volume = station.volumes->find(name);
+  try {
+    if (volume != nullptr && volume->served_in().value_or(GroupId{}) != GroupId{})
+      co_await require_group(station.cluster, name);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable)
+      throw Error(error.code(), "{} stays, since the cluster cannot be told: {}", name, error.what());
+  }
+  co_await stop_serving(station, name);
+  VolumeList list = station.list;
+  list.added.erase(name);
+  if (station.command_line.contains(name)) list.removed[name] = station.command_line.at(name);
+  try {
+    co_await change_list(station, std::move(list));
+  } catch (const Error& error) {
+    throw Error(error.code(), "{} has stopped, but the next start will serve it: {}", name, error.what());
+  }
+  spdlog::info("{} was removed, and is served no longer", name);
+  co_return true;
+}
+
+Task<VolumeAnswer> carry_out(Station& station, VolumeOrder order) {
+  VolumeAnswer answer;
+  if (order.verb == VolumeVerb::kAdd) {
+    answer.changed = co_await Addition(station, std::move(order.volumes)).run();
+  } else if (order.verb == VolumeVerb::kRemove) {
+    for (const auto& [name, volume] : order.volumes) {
+      if (co_await remove_volume(station, name)) answer.changed.push_back(name);
+    }
+  } else if (order.verb != VolumeVerb::kList) {
+    throw Error(ErrorCode::kFailed, "the splitter is too old for that: replace it first");
+  }
+  answer.listen = station.options.server.listen;
+  if (answer.listen.starts_with("unix:"))
+    answer.listen =
+        "unix:" + std::filesystem::absolute(answer.listen.substr(answer.listen.find(':') + 1)).string();
+  answer.volumes = station.list.added;
+  for (const auto& [name, path] : station.options.paths)
+    answer.volumes[name].path = std::filesystem::absolute(path);
+  co_return answer;
+}
+
+}  // namespace
+
+Task<> take_volume_orders(Station& station) {
+  for (const auto& [name, path] : station.list.removed) {
+    if (!station.options.paths.contains(name))
+      spdlog::warn("{} is left out, since it was removed: take it off the command line, or add it again",
+                   name);
+  }
+  // A state directory that is full or has failed says so in other ways.
+  for (Duration pause = 100ms;; pause = std::min<Duration>(2 * pause, 5s)) {
+    try {
+      auto turn = co_await station.changing.acquire();
+      if (station.is_list_unsaved) co_await change_list(station, station.list);
+      auto door = co_await open_door(*station.state, station.options.state, kVolumeDoor);
+      turn = {};
+      co_await answer_volume_orders(std::move(door), std::bind_front(carry_out, std::ref(station)));
+    } catch (const Error& error) {
+      spdlog::debug("listening for `varve volume add`: {}", error.what());
+    }
+    co_await sleep_for(pause);
+  }
+}
+
+}  // namespace varve::service
