@@ -284,12 +284,13 @@ Task<> ClusterClient::try_able_nodes(Duration patience,
   });
 }
 
-Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt) {
+Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt,
+                                Address first) {
   const Instant deadline = now() + patience;
   std::optional<Instant> speak_at = now() + kSpeakAfter;
   std::string earlier;  // The deadline may cut the last try short, which then blames a healthy node.
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {
-    Address node = last_live_;
+    Address node = first.empty() ? last_live_ : std::exchange(first, {});
     Instant asked;
     try {
       if (node.empty()) node = last_live_ = co_await find_live_node();

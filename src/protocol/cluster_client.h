@@ -53,8 +53,22 @@ class ClusterClient {
     co_return reply;
   }
 
-  // The same for one that a node may be unable to answer, though it answers pings: after a failure, or a
-  // refusal, the other nodes are preferred.
+  // The same for one step of work that only one node knows of. `node` is empty at first, and then the one
+  // that answered last. It is left only if it fails, whichever node other calls go to meanwhile.
+  template <class Request>
+  Task<typename Request::Reply> call_same(Address& node, Request request, Duration patience,
+                                          Lane lane = Lane::kControl) {
+    typename Request::Reply reply;
+    const auto attempt = [&](const Address& at, Duration left) -> Task<> {
+      reply = co_await rpc_.call(at, request, left, lane);
+      node = at;
+    };
+    co_await try_nodes(patience, attempt, node);
+    co_return reply;
+  }
+
+  // As call_any(), for one that a node may be unable to answer, though it answers pings: after a
+  // failure, or a refusal, the other nodes are preferred.
   template <class Request>
   Task<typename Request::Reply> call_any_able(Request request, Duration patience, Lane lane) {
     typename Request::Reply reply;
@@ -64,7 +78,7 @@ class ClusterClient {
     co_return reply;
   }
 
-  // call_any() asks this node from now on, until it fails.
+  // call_any() asks this node, until it fails or another tells where a leader is.
   void prefer(Address node) { last_live_ = std::move(node); }
 
   // Throws kUnavailable as soon as the node stops answering pings, and never returns.
@@ -73,7 +87,8 @@ class ClusterClient {
  private:
   Task<> try_leaders(std::string group, Duration patience,
                      std::function<Task<>(const Location&, Duration)> attempt);
-  Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
+  Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt,
+                   Address first = {});
   Task<> try_able_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<Address> find_live_node();
   std::vector<Address> some_nodes(const std::string& group);

@@ -116,8 +116,8 @@ class Check {
 Task<std::optional<uint64_t>> read_digests(ClusterClient& cluster, DigestVolumeRequest request,
                                            std::function<Task<>(const Digests&)> use) {
   request.pass = runtime().random();
-  while (true) {
-    const Digests reply = co_await cluster.call_any(request, kPatience, Lane::kBulk);
+  for (Address node;;) {
+    const Digests reply = co_await cluster.call_same(node, request, kPatience, Lane::kBulk);
     if (reply.state == Digests::State::kUnknown) co_return std::nullopt;
     if (reply.state == Digests::State::kStalled) throw Error(ErrorCode::kUnavailable, "{}", reply.trouble);
     if (reply.state == Digests::State::kNotYet) continue;

@@ -78,8 +78,8 @@ auto await_job(ClusterClient& cluster, Request request, Duration patience,
                std::function<void(const std::string&)> on_progress = {})
     -> Task<typename decltype(Request::Reply::report)::value_type> {
   request.token = runtime().random();
-  while (true) {
-    auto state = co_await cluster.call_any(request, patience);
+  for (Address node;;) {
+    auto state = co_await cluster.call_same(node, request, patience);
     if (state.report) co_return *std::move(state.report);
     if (!state.unreachable.empty()) throw Error(ErrorCode::kUnavailable, "{}", state.unreachable);
     if (on_progress) on_progress(state.doing);

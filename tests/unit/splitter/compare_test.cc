@@ -3,6 +3,7 @@
 
 #include "collision.h"
 #include "estate.h"
+#include "host/splitter/digest_check.h"
 #include "host/splitter/recheck.h"
 #include "protocol/digest_messages.h"
 #include "stored/pack/pack_file.h"
@@ -114,6 +115,30 @@ TEST(Comparison, EndsAndFindsADifferenceBesideWritesThatNeverCease) {
     EXPECT_THAT((co_await estate.state()).suspect, SizeIs(1));
   };
   simulate(body, {}, 2);
+}
+
+// Each search for a leader changes which node other calls go to, and only one node knows of a pass.
+TEST(Comparison, APassStaysWithItsNodeWhileOtherCallsChangeTheirs) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, kAgedSize);
+    co_await age(estate, host);
+    const GroupState state = co_await estate.state();
+    const auto network = estate.network.attach({Role::kHost, "host"});
+    RpcClient rpc(*network);
+    ClusterClient cluster(rpc, Estate::seeds());
+    size_t steps = 0;
+    const auto use = [&](const Digests&) -> Task<> {
+      cluster.prefer(Estate::seeds().at(++steps % Estate::seeds().size()));
+      co_return;
+    };
+    const DigestVolumeRequest request{.group = "g",
+                                      .volume = state.find_volume("v").value(),
+                                      .at = state.position,
+                                      .ranges = {{0, kAgedSize}}};
+    EXPECT_TRUE((co_await read_digests(cluster, request, use)).has_value());
+    EXPECT_GT(steps, 2);
+  };
+  simulate(body, {}, 1);
 }
 
 // Or else each of them would wait for a place that another holds.
