@@ -24,16 +24,20 @@ def authority(lab: Lab) -> str:
 
 
 def get(lab: Lab, path: str, bearer: str = "", **headers: str) -> tuple[int, bytes]:
-    status, _, body = respond(lab, path, bearer, **headers)
+    status, _, body = respond(lab, path, bearer, "GET", None, **headers)
     return status, body
 
 
-def respond(lab: Lab, path: str, bearer: str, **headers: str) -> tuple[int, http.client.HTTPMessage, bytes]:
+def respond(
+    lab: Lab, path: str, bearer: str, method: str = "GET", body: str | None = None, **headers: str
+) -> tuple[int, http.client.HTTPMessage, bytes]:
     """The status, the headers and the body, from node3."""
     trust = ssl.create_default_context(cadata=authority(lab))
     port = lab.process("node3")["ports"][1]
     with closing(http.client.HTTPSConnection("127.0.0.1", port, context=trust)) as connection:
-        connection.request("GET", path, headers={"Authorization": f"Bearer {bearer}"} | headers)
+        connection.request(
+            method, path, body, ({"Authorization": f"Bearer {bearer}"} if bearer else {}) | headers
+        )
         response = connection.getresponse()
         return response.status, response.headers, response.read()
 

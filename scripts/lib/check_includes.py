@@ -15,7 +15,7 @@ ORDER = """
     config protocol history history/standby
     host/nbd host/device host/splitter host/service
     node/access node/journal node/catalogue node/log node/link node/index node/reduce node/history node/ship
-    node/hosts node/lock node/collect node/mirror node/etcd node/admin node/web node/wiring
+    node/hosts node/lock node/collect node/mirror node/etcd node/admin node/control node/web node/wiring
     cli
 """.split()
 

@@ -1,19 +1,26 @@
 #include "cli/group_changes.h"
 
-#include "base/util/units.h"
-#include "cli/invocation.h"
-#include "node/admin/admin_service.h"
-#include "node/admin/report_json.h"
+#include "cli/operating.h"
 
 namespace varve::cli {
 namespace {
 
 constexpr size_t kWarrantsAtOnce = 64;
+constexpr size_t kPlansAtOnce = 16;
 constexpr size_t kMostNamed = 20;
 
-Task<Done> send(ClusterClient& cluster, const GroupChange& change, Warrant warrant) {
-  if (!change.before) return cluster.call_any(CreateGroupRequest{change.after, warrant}, kPatience);
-  return cluster.call_any(SetPolicyRequest{*change.before, change.after.policy, warrant}, kPatience);
+control::SetPolicy operation_for(const GroupChange& change, Warrant warrant) {
+  return {change.after.name, change.before->id, change.before->policy, change.after.policy, warrant};
+}
+
+Task<> send(ClusterClient& cluster, const GroupChange& change, Warrant warrant) {
+  control::Client client = client_of(cluster);
+  const GroupInfo& group = change.after;
+  if (change.before) {
+    co_await client.act_as_it_is(operation_for(change, warrant));
+  } else {
+    co_await client.act_as_it_is(control::CreateGroup{group.name, group.id, group.policy, warrant});
+  }
 }
 
 // Removes those that succeed from `undone`, and notes why another has failed.
@@ -34,42 +41,15 @@ Task<> send_each(ClusterClient& cluster, const std::vector<const GroupChange*>& 
 
 }  // namespace
 
-bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
-  const auto is_covered = [&](const RetentionTier& old) {
-    const Duration oldest = old.span + old.every;  // A point stays until its whole period is too old.
-    return oldest <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
-             return tier.span + tier.every >= oldest && old.every % tier.every == 0s;
-           });
-  };
-  return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);
-}
-
-void require_new_tiers_to_keep_points(const GroupPolicy& next, const GroupPolicy& before) {
-  for (const RetentionTier& tier : next.keep) {
-    if (tier.span + tier.every > next.keep_all || std::ranges::count(before.keep, tier) > 0) continue;
-    throw Error(
-        ErrorCode::kUsage,
-        "the tier {}:{} would keep nothing, since every write is kept for longer ({}). Leave it out, or "
-        "lengthen it. `m` means minutes: monthly for seven years is 30d:2557d",
-        format_duration(tier.every), format_duration(tier.span), format_duration(next.keep_all));
-  }
-}
-
-std::string describe_loss(const GroupReport& report, const GroupPolicy& next) {
-  std::string text = fmt::format("This shortens the retention of {}.\n  Now:   {}\n  After: {}",
-                                 report.group.name, format_policy(report.group.policy), format_policy(next));
-  if (!report.log || !report.stored) return text;
-  const Retention& kept = report.stored->retention;
-  const Retention left = plan_retention(next, report.state(), kept, report.state().time, {});
-  const auto first = point_at_or_after(kept.all_since, report.state(), kept);
-  const size_t points_lost =
-      std::ranges::count_if(kept.points, [&](Timestamp point) { return !left.keeps(point); });
-  if (first && *first < left.all_since) {
-    text += fmt::format("\nThe moments from {} to {} are thinned out for good.", format_time(*first),
-                        format_time(left.all_since));
-  }
-  if (points_lost > 0) text += fmt::format("\n{} older points are lost for good.", points_lost);
-  return text + "\nPinned bookmarks stay.";
+Task<std::string> ask_for_losses(ClusterClient& cluster, const std::vector<GroupChange>& changes) {
+  control::Client client = client_of(cluster);
+  std::vector<std::vector<std::string>> of_each(changes.size());
+  co_await parallel_for(changes.size(), kPlansAtOnce, [&](size_t i) -> Task<> {
+    if (changes[i].before) of_each[i] = (co_await client.plan(operation_for(changes[i], {}))).losses;
+  });
+  std::vector<std::string> losses;
+  for (const auto& some : of_each) losses.insert(losses.end(), some.begin(), some.end());
+  co_return fmt::to_string(fmt::join(losses, "\n\n"));
 }
 
 Task<> carry_out(ClusterClient& cluster, const std::vector<GroupChange>& changes) {

@@ -1,4 +1,4 @@
-// Creating groups and changing their policies: the rules that `group create`, `group set` and `apply` share.
+// Creating groups and changing their policies, many at once: for `group create`, `group set` and `apply`.
 #pragma once
 
 #include "node/admin/report.h"
@@ -11,14 +11,8 @@ struct GroupChange {
   GroupInfo after;
 };
 
-bool keeps_less(const GroupPolicy& next, const GroupPolicy& before);
-
-// Throws kUsage for a tier that ends before `keep_all` does, unless `before` has it too: raising `keep_all`
-// over a tier is no mistake.
-void require_new_tiers_to_keep_points(const GroupPolicy& next, const GroupPolicy& before);
-
-// What to tell someone who is about to shorten a group's retention.
-std::string describe_loss(const GroupReport& report, const GroupPolicy& next);
+// What the nodes say that these would lose, to tell whoever is about to make them. Empty if nothing.
+Task<std::string> ask_for_losses(ClusterClient& cluster, const std::vector<GroupChange>& changes);
 
 // A group that fails stops no other, unless the cluster cannot be reached or the caller lacks the right.
 // Throws if any is left undone.

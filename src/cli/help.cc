@@ -66,7 +66,8 @@ void sort_into_sections(CLI::App& varve) {
   const std::map<std::string, std::set<std::string>> sections = {
       {"Commands to protect data", {"attach", "bookmark", "bypass", "group", "protect", "volume", "wait"}},
       {"Commands to recover data",
-       {"adopt", "bisect", "diff", "give-up", "history", "mount", "rescue", "restore", "rollback", "serve"}},
+       {"adopt", "bisect", "diff", "give-up", "history", "job", "mount", "rescue", "restore", "rollback",
+        "serve"}},
       {"Commands to watch and check",
        {"audit", "check", "doctor", "drill", "host", "report", "status", "verify"}}};
   for (CLI::App* command : varve.get_subcommands({})) {

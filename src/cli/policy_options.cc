@@ -1,8 +1,7 @@
 #include "cli/policy_options.h"
 
-#include "cli/group_changes.h"
-#include "node/admin/admin_service.h"
 #include "node/admin/groups_file.h"
+#include "node/control/group_operations.h"
 
 namespace varve::cli {
 
@@ -40,8 +39,7 @@ PolicyChange add_policy_options(CLI::App& command) {
     if (command.count("--on-overload") > 0) {
       policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
     }
-    check_policy(policy);
-    require_new_tiers_to_keep_points(policy, before);
+    control::check_policy_change(policy, before);
   };
 }
 

@@ -6,23 +6,22 @@
 #include "base/util/units.h"
 #include "history/lasting.h"
 #include "history/point.h"
-#include "protocol/rollback.h"
 #include "protocol/ship_messages.h"
 
 namespace varve {
 namespace {
 
-Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source, const GroupState& live) {
+Task<Bookmark> mark_for_undo(Source& source, const GroupState& live, uint64_t token) {
   // The log's time stands still after the clocks have stepped back, so the name may be taken.
   for (auto stamp = floor<std::chrono::milliseconds>(live.time);; ++stamp) {
     const CreateBookmarkRequest request{
         .name = std::string(kUndoNameBegins) + date::format("%Y%m%dT%H%M%SZ", stamp),
         .pinned = true,
-        .token = runtime().random(),
+        .token = token != 0 ? token : runtime().random(),
         .time =
             live.is_rolling_back() ? std::optional(moment_to_undo_to(source.group(), live)) : std::nullopt};
     try {
-      co_return co_await cluster.call_leader(source.group(), request, kOrderPatience);
+      co_return co_await source.cluster().call_leader(source.group(), request, kOrderPatience);
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kExists) throw;
     }
@@ -76,20 +75,20 @@ Task<RollbackScope> scope_of_rollback(Moment& moment) {
 }
 
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 UndoCheck* check, RollbackWatchers watchers) {
+                                 UndoCheck* check, RollbackWatchers watchers, RollbackTerms terms) {
   Source& source = moment.source();
   RolledBack result;
   // These two may take longer than a promise lasts, so they come first. But a rehearsal also waits for an
   // unfinished rollback, which may be stuck in the very outage that the check is skipped for.
   if (check != nullptr || !(co_await source.status()).state.is_rolling_back())
     co_await rehearse_rollback(cluster, source.group(), scope.volumes, moment.position(),
-                               watchers.on_comparing);
+                               watchers.on_comparing, terms.token);
   if (check != nullptr) co_await check->catch_up();
   // Clients are kept away first, so that the bookmark holds all that the rollback replaces.
   const auto mark = [&]() -> Task<> {
     if (check != nullptr) co_await check->catch_up();
     const GroupState live = (co_await source.status()).state;
-    result.undo = co_await mark_for_undo(cluster, source, live);
+    result.undo = co_await mark_for_undo(source, live, terms.token);
     // An unfinished rollback has made sure of the state before it, and the group is not protected until it
     // ends.
     if (!live.is_rolling_back())
@@ -100,7 +99,8 @@ Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, Rollbac
     if (watchers.on_marked) watchers.on_marked(result.undo);
   };
   const RollbackOptions options{moment.mark().time, mark, std::move(watchers.on_progress),
-                                [&] { return unpin(cluster, source.group(), result.undo.name); }};
+                                [&] { return unpin(source.cluster(), source.group(), result.undo.name); },
+                                terms};
   result.bytes =
       co_await roll_volumes_back(cluster, source.group(), scope.volumes, moment.position(), options);
   co_return result;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "history/undo_check.h"
-#include "protocol/orders.h"
+#include "protocol/rollback.h"
 
 namespace varve {
 
@@ -26,8 +26,10 @@ struct RollbackWatchers {
   OrderProgress on_progress;
 };
 
-// The caller holds the moment. Without a `check`, nothing shows that the undo bookmark can be restored.
+// The caller holds the moment. Without a `check`, nothing shows that the undo bookmark can be restored. That
+// bookmark has the token of the `terms`, and is made through the moment's source, since it needs no right of
+// its own.
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 UndoCheck* check, RollbackWatchers watchers = {});
+                                 UndoCheck* check, RollbackWatchers watchers = {}, RollbackTerms terms = {});
 
 }  // namespace varve

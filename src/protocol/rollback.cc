@@ -26,11 +26,21 @@ Order order_for(OrderKind kind, const BeginRollbackRequest& begin) {
           .deadline = begin.deadline};
 }
 
+uint64_t or_random(uint64_t token) { return token != 0 ? token : runtime().random() | 1; }
+uint64_t for_rehearsal(uint64_t token) { return token ^ 2; }
+
+Task<> withdraw(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
+                const BeginRollbackRequest& begin, const RollbackOptions& options) {
+  if (options.terms.before_withdrawing) co_await options.terms.before_withdrawing();
+  co_await order_all(cluster, group, volumes, order_for(OrderKind::kRelease, begin));
+  if (options.on_refused) co_await options.on_refused();
+}
+
 }  // namespace
 
 Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
-                         Position target, OrderProgress on_comparing) {
-  const auto begin = co_await draft(cluster, group, volumes, {runtime().random() | 1, target});
+                         Position target, OrderProgress on_comparing, uint64_t token) {
+  const auto begin = co_await draft(cluster, group, volumes, {for_rehearsal(or_random(token)), target});
   const auto report = [&](const OrderStatus& status) {
     if (on_comparing && status.total > 0) on_comparing(status);
   };
@@ -45,20 +55,30 @@ Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<
 
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
                                  Position target, RollbackOptions options) {
-  const uint64_t token = runtime().random() | 1;
-  const auto begin = co_await draft(cluster, group, volumes, {token, target, options.target_time});
+  const RollbackTerms& terms = options.terms;
+  auto begin = co_await draft(cluster, group, volumes, {or_random(terms.token), target, options.target_time});
+  begin.follows = terms.follows.value_or(begin.follows);
+  std::exception_ptr refusal;
+  try {
+    (co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin))).rethrow();
+    if (options.on_promised) co_await options.on_promised();
+    if (terms.before_beginning) co_await terms.before_beginning(begin);
+  } catch (const Error&) {
+    refusal = std::current_exception();
+  }
+  if (!refusal) co_return co_await begin_rollback(cluster, group, volumes, begin, options);
+  co_await withdraw(cluster, group, volumes, begin, options);
+  std::rethrow_exception(refusal);
+}
+
+Task<uint64_t> begin_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
+                              const BeginRollbackRequest& begin, RollbackOptions options) {
   const auto order = [&](OrderKind kind, OrderProgress on_progress = {}) {
     return order_all(cluster, group, volumes, order_for(kind, begin), std::move(on_progress));
   };
   std::exception_ptr refusal;
   try {
-    (co_await order(OrderKind::kReserve)).rethrow();
-    if (options.on_promised) co_await options.on_promised();
-  } catch (const Error&) {
-    refusal = std::current_exception();
-  }
-  try {
-    if (!refusal) co_await cluster.call_leader(group, begin, kOrderPatience);
+    co_await cluster.call_leader(group, begin, kOrderPatience);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable) {
       throw Error(error.code(), "{}\nThe rollback may have begun: `varve group show {}` says so.",
@@ -68,8 +88,7 @@ Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std:
     refusal = std::current_exception();
   }
   if (refusal) {
-    co_await order(OrderKind::kRelease);
-    if (options.on_refused) co_await options.on_refused();
+    co_await withdraw(cluster, group, volumes, begin, options);
     std::rethrow_exception(refusal);
   }
   try {
@@ -82,6 +101,12 @@ Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std:
                 "{}\nThe rollback had begun: `varve group show {}` says whether it is still under way.",
                 error.what(), group);
   }
+}
+
+Task<> release_promises(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
+                        uint64_t token) {
+  for (const uint64_t each : {token, for_rehearsal(token)})
+    co_await order_all(cluster, group, volumes, {.kind = OrderKind::kRelease, .token = each});
 }
 
 }  // namespace varve

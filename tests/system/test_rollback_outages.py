@@ -2,6 +2,7 @@
 
 import os
 
+from lab.harness.api import Api
 from lab.harness.programs import MiB, wait_until
 
 
@@ -25,9 +26,13 @@ def test_a_group_is_not_deleted_while_it_is_half_rolled_back(make_lab):
     client.shutdown()
     lab.wait("g", "shipped")
     lab.set_store(bandwidth="200KB/s")
+    api = Api(lab)
+    planned_before = api("DELETE", "groups/g", expect=428)["confirm"]
     lab.start_varve("rollback", point)
     wait_until(lambda: lab.group("g")["state"] == "rolling-back", "it to begin")
     assert "half rolled back" in lab.varve("group", "delete", "g", "--yes", expect=1).stderr
+    for path in ("groups/g", f"groups/g?confirm={planned_before}"):
+        assert "half rolled back" in api("DELETE", path, expect=409)["error"]
     lab.set_store(bandwidth="400MB/s")
     lab.wait("g", "protected")
     assert lab.primary("g/v").read_bytes() == content

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "clients/net/delegation.h"
 #include "clients/net/protocol_version.h"
 #include "clients/net/role.h"
 #include "clients/net/wire_link.h"
@@ -12,6 +13,9 @@ namespace {
 
 // As a connection's first call, it makes a link of the connection.
 constexpr std::string_view kLinkMethod = "link.open";
+
+// As a node's first message, it names the user whose calls follow. It gets no answer.
+constexpr std::string_view kDelegationMethod = "act.for";
 
 // A connection goes after between one and two of these without a call.
 constexpr Duration kIdleFor = 30s;
@@ -66,9 +70,9 @@ Error other_version(std::string_view peer, int version) {
           kProtocolVersion};
 }
 
-bool asks_for_link(const Bytes& message) {
+bool asks_for(std::string_view method, const Bytes& message) {
   const Header header = unframe(message).first;
-  return header.version == kProtocolVersion && header.method == kLinkMethod;
+  return header.version == kProtocolVersion && header.method == method;
 }
 
 }  // namespace
@@ -86,6 +90,10 @@ Task<std::shared_ptr<WireLink>> open_link(Network& network, Callee to, Promise<>
   if (header.version != kProtocolVersion) throw other_version(to.address, header.version);
   if (header.error) throw Error(*header.error, "{}", body.text());
   co_return connection->into_link();
+}
+
+void act_for(Connection& connection, const Identity& who) {
+  connection.send(frame({.method = std::string(kDelegationMethod)}, encode_chain(who)));
 }
 
 Task<std::optional<uint8_t>> ask_protocol(Network& network, Address node, Duration patience) {
@@ -253,6 +261,7 @@ Task<> RpcClient::wait_for_turn_to_connect(Duration patience) {
 struct RpcServer::Caller {
   std::unique_ptr<Connection> connection;
   size_t calls_in_progress = 0;
+  std::optional<Identity> acts_for;
 };
 
 void RpcServer::start(std::unique_ptr<Listener> listener) { tasks_.spawn(accept_all(std::move(listener))); }
@@ -272,11 +281,17 @@ Task<> RpcServer::serve(std::shared_ptr<Caller> caller) {
         co_await sleep_for(10ms);
       }
       Bytes message = co_await caller->connection->receive();
-      if (is_first && serve_link_ && asks_for_link(message)) {
+      if (is_first && serve_link_ && asks_for(kLinkMethod, message)) {
         const std::shared_ptr<WireLink> link = caller->connection->into_link();
         serve_link_(link);
         const Bytes welcome = flatten(frame({}, {}));
         co_return link->send(std::array{welcome.view()});
+      }
+      if (is_first && asks_for(kDelegationMethod, message)) {
+        if (caller->connection->peer().role != Role::kNode)
+          throw Error(ErrorCode::kDenied, "only a node may act for someone");
+        caller->acts_for = decode<Identity>(unframe(message).second);
+        continue;
       }
       tasks_.spawn(answer(caller, std::move(message)));
     }
@@ -287,7 +302,7 @@ Task<> RpcServer::serve(std::shared_ptr<Caller> caller) {
 
 Task<> RpcServer::answer(std::shared_ptr<Caller> caller, Bytes message) {
   ++caller->calls_in_progress;
-  const Identity& who = caller->connection->peer();
+  const Identity& who = caller->acts_for ? *caller->acts_for : caller->connection->peer();
   Header reply;
   Chain body;
   try {

@@ -146,6 +146,12 @@ std::vector<std::pair<std::string, std::string>> settings_of(const GroupPolicy& 
           {"bookmark_freeze", fmt::to_string(policy.bookmark_freezes)}};
 }
 
+void change_setting(GroupPolicy& policy, const std::string& name, const std::vector<std::string>& values) {
+  toml::array list;
+  for (const std::string& value : values) list.push_back(value);
+  set(policy, name, values.size() == 1 ? list[0] : list);
+}
+
 std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
   std::vector<RetentionTier> tiers;
   if (texts == std::vector<std::string>{"none"}) return tiers;

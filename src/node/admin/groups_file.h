@@ -18,6 +18,9 @@ std::string format_groups_file(const PoliciesByGroup& groups);
 // The file's settings for one policy, as names and TOML values, always in the same order.
 std::vector<std::pair<std::string, std::string>> settings_of(const GroupPolicy& policy);
 
+// Changes one of those, as a file with these values would. Only `keep` takes other than one. Throws kUsage.
+void change_setting(GroupPolicy& policy, const std::string& name, const std::vector<std::string>& values);
+
 // Each is EVERY:FOR, or the only one is "none". Throws kUsage.
 std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts);
 

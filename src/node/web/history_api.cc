@@ -29,13 +29,6 @@ Point point_of(const WebRequest& request) {
   return has_form_of_time(at) ? parse_time(at, request.parameter("zone")) : parse_point(at);
 }
 
-bool is_set(const WebRequest& request, const std::string& flag) {
-  const std::string word = request.query.contains(flag) ? request.parameter(flag) : "false";
-  if (word != "true" && word != "false")
-    throw Error(ErrorCode::kUsage, "{} is true or false, not {:?}", flag, word);
-  return word == "true";
-}
-
 // Only `bytes=FIRST-` and `bytes=FIRST-LAST`. Any other header is ignored, as HTTP allows.
 std::optional<Range> range_of(const std::string& header, uint64_t size) {
   static const std::regex kPattern(R"(bytes=(\d{1,18})-(\d{0,18}))");

@@ -24,6 +24,7 @@ using asio::ip::tcp;
 
 constexpr Duration kRequestPatience = 10s;
 constexpr Duration kReaderPatience = 60s;
+constexpr uint64_t kLargestBody = 64 * kKiB;
 
 std::vector<std::string> split(std::string_view text, char separator) {
   std::vector<std::string> parts;
@@ -32,8 +33,8 @@ std::vector<std::string> split(std::string_view text, char separator) {
   return parts;
 }
 
-WebRequest request_of(const http::request<http::empty_body>& message) {
-  WebRequest request{.method = message.method_string()};
+WebRequest request_of(const http::request<http::string_body>& message, bool is_too_large) {
+  WebRequest request{.method = message.method_string(), .body = message.body(), .is_too_large = is_too_large};
   const std::string target = message.target();
   const size_t mark = std::min(target.find('?'), target.size());
   for (const std::string& part : split(target.substr(0, mark), '/'))
@@ -81,11 +82,25 @@ struct HttpsServer::Client : std::enable_shared_from_this<Client> {
                    [this](auto done) { stream.async_handshake(asio::ssl::stream_base::server, done); });
   }
 
-  // No request has a body, and Beast refuses a header over 8 KiB.
+  // Beast refuses a header over 8 KiB.
   Task<> read_request() {
-    parser.emplace();
-    return perform(shared_from_this(),
-                   [this](auto done) { http::async_read(stream, buffer, *parser, done); });
+    parser.emplace().body_limit(kLargestBody);
+    return perform(shared_from_this(), [this](auto done) {
+      http::async_read(stream, buffer, *parser, [this, done](boost::system::error_code error, size_t) {
+        is_too_large = error == http::error::body_limit;
+        done(is_too_large ? boost::system::error_code() : error);
+      });
+    });
+  }
+
+  // Closing with bytes unread would reset the connection, and the client might never see its answer.
+  Task<> discard_input() {
+    while (true) {
+      co_await perform(shared_from_this(), [this](auto done) {
+        buffer.clear();
+        stream.async_read_some(buffer.prepare(16 * kKiB), done);
+      });
+    }
   }
 
   Task<> write(Bytes piece) {
@@ -98,7 +113,8 @@ struct HttpsServer::Client : std::enable_shared_from_this<Client> {
 
   asio::ssl::stream<tcp::socket> stream;
   boost::beast::flat_buffer buffer{64 * kKiB};
-  std::optional<http::request_parser<http::empty_body>> parser;
+  std::optional<http::request_parser<http::string_body>> parser;
+  bool is_too_large = false;
   Bytes sending;
   KeyRenewal renewal;
 };
@@ -135,8 +151,8 @@ Task<> HttpsServer::converse(std::shared_ptr<Client> client, Semaphore::Permit /
     co_await with_timeout(kRequestPatience, "the handshake", client->shake_hands());
     for (bool keep_alive = true; keep_alive;) {
       co_await with_timeout(kRequestPatience, "the request", client->read_request());
-      keep_alive = client->parser->keep_alive();
-      WebResponse response = co_await handler_(request_of(client->parser->get()));
+      keep_alive = !client->is_too_large && client->parser->keep_alive();
+      WebResponse response = co_await handler_(request_of(client->parser->get(), client->is_too_large));
       co_await client->write(head_of(response, keep_alive));
       if (client->parser->get().method() == http::verb::head) continue;
       co_await client->write(Bytes(std::move(response.body)));
@@ -144,6 +160,7 @@ Task<> HttpsServer::converse(std::shared_ptr<Client> client, Semaphore::Permit /
         co_await client->write(co_await response.next_piece());
       }
     }
+    if (client->is_too_large) co_await with_timeout(kRequestPatience, "the request", client->discard_input());
   } catch (const std::exception& error) {
     spdlog::debug("an HTTPS connection ended: {}", error.what());
   }

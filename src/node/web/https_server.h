@@ -15,6 +15,8 @@ struct WebRequest {
   std::vector<std::string> path;  // Its parts, decoded.
   std::map<std::string, std::string> query;
   HttpHeaders headers;
+  std::string body;
+  bool is_too_large = false;  // Its body has not been read, and the connection ends with the answer.
 
   std::string header(const std::string& name) const { return headers.contains(name) ? headers.at(name) : ""; }
   std::string parameter(const std::string& name) const { return query.contains(name) ? query.at(name) : ""; }

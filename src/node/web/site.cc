@@ -1,26 +1,27 @@
 #include "node/web/site.h"
 
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string.hpp>
+
 #include "base/util/names.h"
-#include "base/util/units.h"
-#include "clients/net/role.h"
+#include "config/suggestion.h"
 #include "node/access/token.h"
-#include "node/admin/host_report.h"
-#include "node/admin/report_json.h"
-#include "node/admin/trend.h"
 #include "node/web/console_files.h"
-#include "node/web/metrics.h"
+#include "protocol/access_messages.h"
 
 namespace varve {
 namespace {
 
 using nlohmann::json;
-using UrlPath = std::vector<std::string>;
+using Names = std::map<std::string, std::string>;
 
+constexpr std::string_view kBearer = "Bearer ";
 constexpr std::string_view kCookie = "__Host-varve=";
-constexpr std::string_view kCookieRules = "; Path=/; Secure; HttpOnly; SameSite=Strict";
+
+bool only_reads(const WebRequest& request) { return request.method == "GET" || request.method == "HEAD"; }
 
 std::string token_of(const WebRequest& request) {
-  constexpr std::string_view kBearer = "Bearer ";
   if (const std::string header = request.header("authorization"); header.starts_with(kBearer)) {
     return header.substr(kBearer.size());
   }
@@ -30,11 +31,24 @@ std::string token_of(const WebRequest& request) {
   return cookies.substr(start + kCookie.size(), cookies.find(';', start) - start - kCookie.size());
 }
 
-void require_role(const Identity& who, Role least) {
-  if (who.role > least) throw Error(ErrorCode::kDenied, "this needs the role {}", role_name(least));
+// A browser sends the console's cookie with requests that other pages make it send, even from another port of
+// this machine. It also says where each came from, in headers that no page can set.
+void require_own_origin(const WebRequest& request) {
+  const bool has_only_cookie =
+      !request.header("authorization").starts_with(kBearer) && !token_of(request).empty();
+  bool is_own = !has_only_cookie;
+  if (request.headers.contains("sec-fetch-site")) {
+    is_own = request.header("sec-fetch-site") == "same-origin";
+  } else if (request.headers.contains("origin")) {
+    is_own = request.header("origin") == "https://" + request.header("host");
+  }
+  if (!is_own) {
+    throw Error(ErrorCode::kDenied,
+                "only the console's own pages may change something from a browser, or with its cookie");
+  }
 }
 
-unsigned status_of(ErrorCode code) {
+unsigned status_of(ErrorCode code, const WebRequest& request) {
   switch (code) {
     case ErrorCode::kUsage:
       return 400;
@@ -43,11 +57,15 @@ unsigned status_of(ErrorCode code) {
     case ErrorCode::kNotFound:
       return 404;
     case ErrorCode::kInGap:
+    case ErrorCode::kExists:
       return 409;
     case ErrorCode::kNotRetained:
       return 410;
     case ErrorCode::kUnavailable:
       return 503;
+    case ErrorCode::kFailed:
+    case ErrorCode::kFenced:
+      return only_reads(request) ? 500 : 409;
     default:
       return 500;
   }
@@ -60,33 +78,76 @@ WebResponse refusal(const Error& error, unsigned status) {
   return response;
 }
 
-WebResponse with_cookie(WebResponse response, const std::string& value) {
-  response.headers["set-cookie"] = fmt::format("{}{}{}", kCookie, value, kCookieRules);
-  return response;
+std::optional<Names> match(std::string_view pattern, const std::vector<std::string>& path) {
+  std::vector<std::string> parts;
+  boost::split(parts, pattern.substr(1), [](char letter) { return letter == '/'; });
+  if (parts.size() != path.size()) return std::nullopt;
+  Names names;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].starts_with('{')) {
+      names[parts[i].substr(1, parts[i].size() - 2)] = path[i];
+    } else if (parts[i] != path[i]) {
+      return std::nullopt;
+    }
+  }
+  return names;
 }
 
-json describe(const TrendPoint& point) {
-  return {{"time", format_time(point.time)},
-          {"lag_seconds", point.lag ? json(to_seconds(*point.lag)) : json()},
-          {"backlog_bytes", point.lag ? json(point.backlog_bytes) : json()},
-          {"write_rate", point.write_rate},
-          {"reduction", point.reduction ? json(*point.reduction) : json()}};
+// A misspelt `dry_run` or `pinned` must not pass in silence.
+const ApiField& find_field(const std::vector<ApiField>& fields, const std::string& name,
+                           std::string_view place) {
+  std::vector<std::string> known;
+  for (const ApiField& field : fields) {
+    if (field.name == name) return field;
+    known.emplace_back(field.name);
+  }
+  throw Error(ErrorCode::kUsage, "{:?} does not belong in the {}{}", name, place, suggestion(name, known));
 }
 
-json describe_each(const auto& items) {
-  json list = json::array();
-  for (const auto& item : items) list.push_back(describe(item));
-  return list;
+json read_body(const ApiRoute& route, const std::string& text) {
+  constexpr int kDeepest = 4;
+  const auto limit_depth = [](int depth, json::parse_event_t, const json&) {
+    if (depth > kDeepest) throw Error(ErrorCode::kUsage, "the body is nested too deeply");
+    return true;
+  };
+  json body = text.empty() ? json::object() : json::parse(text, limit_depth, false);
+  if (!body.is_object()) throw Error(ErrorCode::kUsage, "the body must be an object in JSON");
+  for (const auto& [name, value] : body.items()) {
+    std::string_view type = find_field(route.body, name, "body").type;
+    if (std::isupper(type.front()) != 0) type = "object";
+    if (value.type_name() != type) throw Error(ErrorCode::kUsage, "{} must be of the type {}", name, type);
+  }
+  for (const ApiField& field : route.body) {
+    if (field.is_required && !body.contains(field.name))
+      throw Error(ErrorCode::kUsage, "the body needs {:?}. {}", field.name, field.help);
+  }
+  return body;
 }
 
 }  // namespace
+
+const std::vector<ApiRoute>& api_routes() {
+  static const std::vector<ApiRoute> kRoutes = [] {
+    std::vector<ApiRoute> all = reading_routes();
+    std::ranges::move(acting_routes(), std::back_inserter(all));
+    return all;
+  }();
+  return kRoutes;
+}
+
+std::string session_cookie(std::string_view value) {
+  return fmt::format("{}{}; Path=/; Secure; HttpOnly; SameSite=Strict", kCookie, value);
+}
 
 Task<WebResponse> Site::answer(WebRequest request) {
   WebResponse response;
   try {
     response = co_await route(request);
   } catch (const Error& error) {
-    response = refusal(error, status_of(error.code()));
+    response = refusal(error, status_of(error.code(), request));
+  } catch (const std::exception& fault) {
+    spdlog::error("an HTTP request failed unexpectedly: {}", fault.what());
+    response = refusal({ErrorCode::kFailed, "the node failed to answer: {}", fault.what()}, 500);
   }
   response.headers.insert(
       {{"content-security-policy",
@@ -97,106 +158,52 @@ Task<WebResponse> Site::answer(WebRequest request) {
   co_return response;
 }
 
-Task<Identity> Site::authenticate(const WebRequest& request) {
-  const std::string token = token_of(request);
-  if (token.empty()) throw Error(ErrorCode::kDenied, "this needs a token: `varve token` makes one");
-  co_return co_await cluster_.call_any(CheckTokenRequest{token_id(token)}, kWebPatience);
-}
-
-WebResponse Site::while_authorised(WebResponse download, const WebRequest& request) {
-  static constexpr Duration kCheckEvery = 1s;
-  static constexpr Duration kPatienceForNodes = 2min;
-  if (!download.next_piece) return download;
-  download.next_piece = [this, next = std::move(download.next_piece),
-                         check = CheckTokenRequest{token_id(token_of(request))},
-                         checked = now()]() mutable -> Task<Bytes> {
-    if (now() - checked > kCheckEvery) {
-      co_await cluster_.call_any(check, kPatienceForNodes);
-      checked = now();
-    }
-    co_return co_await next();
-  };
-  return download;
-}
-
 Task<WebResponse> Site::route(const WebRequest& request) {
-  const UrlPath& path = request.path;
-  const bool is_session = path == UrlPath{"api", "v1", "session"};
-  if (is_session && request.method == "DELETE")
-    co_return with_cookie(json_response(json::object()), "; Max-Age=0");
-  if (request.method != "GET" && request.method != "HEAD")
-    co_return refusal({ErrorCode::kUsage, "only GET is served"}, 405);
+  if (request.is_too_large) co_return refusal({ErrorCode::kUsage, "the body is too large"}, 413);
+  const std::string_view method = only_reads(request) ? "GET" : std::string_view(request.method);
+  std::set<std::string_view> allowed;
   for (const ConsoleFile& file : kConsoleFiles) {
-    if (path.size() > 1 || file.name != (path.empty() ? "index.html" : path[0])) continue;
+    if (request.path.size() > 1 || file.name != (request.path.empty() ? "index.html" : request.path[0]))
+      continue;
+    allowed.insert("GET");
+    if (method != "GET") break;
     co_return WebResponse{.headers = {{"content-type", std::string(file.type)}},
                           .body = std::string(file.content)};
   }
-
-  Identity who;
-  try {
-    who = co_await authenticate(request);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDenied) throw;
-    co_return refusal(error, 401);
+  for (const ApiRoute& route : api_routes()) {
+    const std::optional<Names> names = match(route.path, request.path);
+    if (!names) continue;
+    allowed.insert(route.method);
+    if (route.method != method) continue;
+    ApiCall call{.backend = backend_, .request = request, .token = token_of(request), .names = *names};
+    co_return co_await serve(route, std::move(call));
   }
-  if (is_session)
-    co_return with_cookie(json_response({{"name", who.name}, {"role", role_name(who.role)}}),
-                          token_of(request));
-  if (path == UrlPath{"metrics"}) co_return co_await metrics();
-  if (path == UrlPath{"api", "v1", "status"}) {
-    const ClusterReport report = co_await survey(
-        cluster_, {.with_history = request.query.contains("history"), .patience = kWebPatience});
-    co_return co_await large_json_response([&] { return describe(report); });
-  }
-  if (path == UrlPath{"api", "v1", "hosts"}) {
-    const auto enrolled = co_await cluster_.call_any(ListHostsRequest{}, kWebPatience);
-    const ClusterReport report = co_await survey(cluster_, {.patience = kWebPatience});
-    co_return co_await large_json_response([&] { return describe_each(report_hosts(enrolled, report)); });
-  }
-  if (path == UrlPath{"api", "v1", "trend"}) {
-    const auto points = co_await fetch_trend(cluster_);
-    co_return co_await large_json_response([&] { return describe_each(points); });
-  }
-  if (path == UrlPath{"api", "v1", "audit"}) {
-    require_role(who, Role::kAdmin);
-    const auto entries = co_await cluster_.call_any(ReadAuditRequest{1000}, kWebPatience);
-    co_return co_await large_json_response([&] { return describe_each(entries); });
-  }
-  if (path.size() >= 4 && UrlPath(path.begin(), path.begin() + 3) == UrlPath{"api", "v1", "groups"}) {
-    co_return co_await about_group(request, who);
-  }
-  throw Error(ErrorCode::kNotFound, "there is no such page");
+  if (allowed.empty()) throw Error(ErrorCode::kNotFound, "there is no such page");
+  WebResponse response = refusal({ErrorCode::kUsage, "this takes only {}", fmt::join(allowed, " and ")}, 405);
+  response.headers["allow"] = fmt::to_string(fmt::join(allowed, ", "));
+  co_return response;
 }
 
-Task<WebResponse> Site::about_group(const WebRequest& request, const Identity& who) {
-  const std::string& group = request.path[3];
-  const UrlPath rest(request.path.begin() + 4, request.path.end());
-  check_name("group", group);
-  if (rest.empty()) {
-    const ClusterReport report =
-        co_await survey(cluster_, {.group = group, .with_history = true, .patience = kWebPatience});
-    co_return json_response(describe(report.groups.at(0), report));
+Task<WebResponse> Site::serve(const ApiRoute& route, ApiCall call) {
+  const WebRequest& request = call.request;
+  if (!only_reads(request)) require_own_origin(request);
+  if (route.access != ApiAccess::kOpen) {
+    try {
+      if (call.token.empty()) throw Error(ErrorCode::kDenied, "this needs a token: `varve token` makes one");
+      call.who = co_await backend_.cluster.call_any(CheckTokenRequest{token_id(call.token)}, kWebPatience);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDenied) throw;
+      co_return refusal(error, 401);
+    }
   }
-  if (rest == UrlPath{"bookmarks"}) {
-    co_return json_response(
-        describe_each(co_await cluster_.call_leader(group, ListBookmarksRequest{}, kWebPatience)));
+  if (call.names.contains("group")) check_name("group", call.group());
+  if (route.access == ApiAccess::kGroup) require_right(call.who, route.right, call.group());
+  if (route.access == ApiAccess::kCluster) require_right(call.who, route.right);
+  if (!only_reads(request)) {
+    for (const auto& [name, value] : request.query) find_field(route.query, name, "query");
+    call.body = read_body(route, request.body);
   }
-  if (rest == UrlPath{"activity"}) co_return co_await history_.activity(group, request);
-  if (rest == UrlPath{"point"}) co_return co_await history_.point(group, request);
-  if (rest.size() == 2 && rest[0] == "images") {
-    require_role(who, Role::kOperator);
-    co_return while_authorised(co_await history_.image(group, rest[1], request, who), request);
-  }
-  throw Error(ErrorCode::kNotFound, "there is no such page");
-}
-
-Task<WebResponse> Site::metrics() {
-  const ClusterReport report = co_await survey(cluster_, {.patience = kWebPatience});
-  std::vector<Credential> credentials;
-  if (report.etcd_answered) credentials = co_await cluster_.call_any(ListCredentialsRequest{}, kWebPatience);
-  co_return WebResponse{
-      .headers = {{"content-type", "text/plain; version=0.0.4"}},
-      .body = co_await offload(Pool::kBlocking, [&] { return format_metrics(report, credentials); })};
+  co_return co_await route.handle(call);
 }
 
 }  // namespace varve

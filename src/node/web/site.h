@@ -1,28 +1,24 @@
 // What a node serves over HTTPS: the console, the API of docs/api.md, and the metrics. It is an ordinary
-// client of the cluster, so every node gives the same answers. All but the console's own files need a token,
-// and no request changes the cluster.
+// client of the cluster, so every node gives the same answers. All but the console's own files and the API's
+// description need a token.
 #pragma once
 
-#include "node/web/history_api.h"
+#include "node/web/routes.h"
 
 namespace varve {
 
 class Site {
  public:
   // `cluster` has a node's credentials.
-  Site(ClusterClient& cluster, Bucket bucket) : cluster_(cluster), history_(cluster, bucket) {}
+  Site(ClusterClient& cluster, Bucket bucket) : backend_{cluster, {cluster, bucket}} {}
 
   Task<WebResponse> answer(WebRequest request);
 
  private:
   Task<WebResponse> route(const WebRequest& request);
-  Task<Identity> authenticate(const WebRequest& request);
-  WebResponse while_authorised(WebResponse download, const WebRequest& request);
-  Task<WebResponse> about_group(const WebRequest& request, const Identity& who);
-  Task<WebResponse> metrics();
+  Task<WebResponse> serve(const ApiRoute& route, ApiCall call);
 
-  ClusterClient& cluster_;
-  HistoryApi history_;
+  ApiBackend backend_;
 };
 
 }  // namespace varve

@@ -15,6 +15,7 @@
 #include "node/collect/burial.h"
 #include "node/collect/damage.h"
 #include "node/collect/roll_call.h"
+#include "node/control/control_service.h"
 #include "node/history/drills.h"
 #include "node/history/recent_uploads.h"
 #include "node/history/service.h"
@@ -77,7 +78,15 @@ class WiredNode : public Node {
         audit_(name_, kv_, parts.journal_disk, server_, [this] { return logs_->cluster_time(); }),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),
-        upgrade_(kv_, parts.self.release, server_) {
+        upgrade_(kv_, parts.self.release, server_),
+        control_({name_,
+                  kv_,
+                  cluster_,
+                  {link_.store(Purpose::kRestore), parts.bucket.key},
+                  parts.scratch,
+                  audit_,
+                  [this] { return logs_->cluster_time(); }},
+                 server_) {
     logs_->watch_store(store_watch_);
     serve_burials(kv_, parts.bucket, server_);
     serve_strays(kv_, parts.bucket, server_);
@@ -139,6 +148,7 @@ class WiredNode : public Node {
   Trend trend_;
   AdminService admin_;
   UpgradeService upgrade_;
+  control::ControlService control_;
   DamageFollower damage_{cluster_};
 };
 
