@@ -44,7 +44,7 @@ Strays get zstd at level 1, and no deduplication. A loss early in a large backlo
 
 ## What it leaves
 
-- The test of exactness goes by a write's label. A leader whose clock was ahead by more than the whole gap could label a lost write with an exact time. The clocks' own rules refuse such times, but this rule does not ask them.
+- The test of exactness goes by a write's label. A leader whose clock was ahead by more than the whole gap could label a lost write with an exact time. The clocks' own rules refuse such times, but this rule did not ask them. That [is fixed](bugs/fast-leaders-lost-write-is-no-stray.md).
 - A node that has missed over 32 epochs, or whose disk is from before an adoption, may store writes of an old gap that history has. That costs a warning.
 - Two losses inside one gap make one layer of strays, and history's writes between the two come after it.
 

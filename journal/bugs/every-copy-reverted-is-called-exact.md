@@ -1,6 +1,6 @@
 # Moments pass for exact after every copy has gone back
 
-**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [what is left](#why-no-design-could-mend-the-rest).
+**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [a limit](#why-no-design-could-mend-the-rest).
 
 ## How it showed
 
@@ -63,3 +63,27 @@ Where the bars lie only chooses between refusing that twin and serving this, so 
 
 **It does not hold if another machine has heard from them in the lost time.** Nodes read each other every second, so after a revert of under 2 s one that has no copy may remember an answer that its sender has forgotten. After a stall none does, so the memories are not the same.
 A design that mends it: each node counts its answers, its peers send back the highest count that they have had, and a count from its own future casts the doubt. `NodeHealth` has a clock, and no such count. The row keeps that part.
+
+## Closed: echoes
+
+A node dates its pings, its readings of clocks, its answers to both, and its answers to hosts, by its monotonic clock. It remembers each millisecond in which it gave a date. Whoever hears one sends it back, and a date that the node never gave casts the doubt (`node/log/echoes.h`).
+
+| Option | Verdict |
+| --- | --- |
+| A count of answers, as the reader proposed | After the revert other askers raise the count again, so it can catch up before the witness speaks |
+| A count for each peer | The same, once one new answer has replaced the lost one at the witness |
+| Any broken connection casts the doubt | A revert does break them, but so does a firewall. Beside a dead host, sound moments would stay refused |
+| A date in every remote call | It would add nodes that only looked up an index in the lost time. But that changes each message for a witness that also exchanges readings every round. Not built |
+| **Dates, which a witness keeps until their sender has checked them** | Built. A host keeps only its last, and sends it in each frame |
+
+Before a moment is read or shipped, and before a planned move, the leader now asks every node, and not one. Any may be the only witness. One look serves all logs that wait for it, and a node that has missed three readings is left out.
+That is one small request for each node, where there was one in all. It was not timed on a large cluster.
+
+Three things showed only while writing the tests:
+
+- A node that took over from two copies which had both stood still for 3 s cast no doubt, since only they knew. Their answers to the seal now say so.
+- The look left out nodes that had not been read for 2 s, which after a stall is all of them.
+- By reading, a revert spoils the connections to just those nodes that have heard more. So a node that does not answer is asked again on a new connection. No test has that.
+
+The tests are `GoneBack.OneNodeThatHasHeardWhatTheCopiesForgotTellsBeforeAMomentIsRead`, `GoneBack.OrBeforeTheLogMovesToOtherNodes`, `GoneBack.AndSoDoesAnotherGroupsHost` and `GoneBack.ANodeThatTakesOverFromCopiesThatHaveStoodStillDoubtsTheLog`.
+No process can be copied in them, so they give the witness the message that the leader would have sent.

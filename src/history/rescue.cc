@@ -56,13 +56,13 @@ class Rescue {
     for (Record& write : batch->writes) {
       const std::string unknown = fmt::format("volume-{}", write.volume);
       const std::string& volume = batch->volumes.try_emplace(write.volume, unknown).first->second;
-      const std::pair place(write.time, write.hash);
+      const std::tuple place(write.time, write.position, write.hash);
       waiting_.try_emplace(place, Stray{volume, std::move(write)});
     }
   }
 
   Task<> give_strays_before(Timestamp limit) {
-    while (!waiting_.empty() && waiting_.begin()->first.first < limit) {
+    while (!waiting_.empty() && waiting_.begin()->second.write.time < limit) {
       auto [volume, write] = std::move(waiting_.extract(waiting_.begin()).mapped());
       const Outage* stretch = find_outage(inexact_, write.time);
       if (stretch == nullptr || write.time > until_) continue;
@@ -160,8 +160,8 @@ class Rescue {
   Timestamp until_;
   RescueSink take_;
   std::vector<Outage> inexact_ = inexact_stretches(state_);
-  std::map<std::pair<Timestamp, uint64_t>, Stray> waiting_;  // By time and hash.
-  const Outage* with_strays_ = nullptr;                      // The stretch of the last stray.
+  std::map<std::tuple<Timestamp, Position, uint64_t>, Stray> waiting_;  // The last is its hash.
+  const Outage* with_strays_ = nullptr;                                 // The stretch of the last stray.
   Timestamp history_until_;
   Extents to_fetch_;
   uint64_t bytes_to_fetch_ = 0;

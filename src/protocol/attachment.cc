@@ -88,6 +88,7 @@ Task<> Attachment::run() {
   std::optional<Location> at = cluster_.last_location(group_.name);
   while (!failure_) {
     const Instant next_attempt = now() + kBetweenAttempts;
+    witness_.look_at_wall_clock();
     try {
       // No channel is open here, so no acknowledgement can contradict the testimony.
       if (!at)
@@ -119,6 +120,7 @@ Task<Location> Attachment::stream_to(Location at) {
   ended_ = {};
   sent_ = progress_.saved;
   in_flight_ = 0;
+  reported_.reset();
   lead_at_most_ = WritesFrame{}.lead_at_most;  // Another leader's answer says nothing of this one's clock.
   channel_.emplace(cluster_.paths(), at.leader, static_cast<Channel::Listener&>(*this));
   const Defer close([this] { channel_.reset(); });
@@ -131,12 +133,26 @@ Task<Location> Attachment::stream_to(Location at) {
 
 // Throws once the leader has been silent for too long.
 Task<Location> Attachment::keep_asking(Address leader) {
+  Scope reporting;
   do {
+    witness_.look_at_wall_clock();
+    if (reported_ != witness_.version() && reporting.size() == 0) reporting.spawn(report_steps(leader));
     co_await sleep_for(cluster_.beat().until_next(kSplitterHeartbeat));
     if (!awaits_answer()) ask();
   } while (now() - std::max(quiet_since_, channel_->crawled_at()) < kWriteTimeout);
   channel_->distrust_path();
   throw Error(ErrorCode::kUnavailable, "{} did not answer in time", leader);
+}
+
+Task<> Attachment::report_steps(Address leader) {
+  const uint64_t version = witness_.version();
+  const ReportStepsRequest request{witness_.reports()};
+  const Instant asked = now();
+  try {
+    if (!request.reports.empty()) co_await cluster_.rpc().call(leader, request, kWriteTimeout);
+    if (survive_delay(request.reports, now() - asked)) reported_ = version;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next heartbeat tries again.
+  }
 }
 
 void Attachment::ask() {
@@ -167,8 +183,8 @@ Task<Location> Attachment::watch_for_successor(Location at) {
 
 void Attachment::send_unsent() {
   if (!channel_ || !channel_->is_open()) return;
-  const WritesFrame head{group_.id,    volume_, session_, began_, progress_.saved, runtime().wall_time(),
-                         lead_at_most_};
+  const WritesFrame head{group_.id,     volume_, session_, began_, progress_.saved, runtime().wall_time(),
+                         lead_at_most_, heard_};
   if (std::exchange(must_ask_, false)) channel_->send(head);
   while (sent_ < last_appended() && (in_flight_ < kWindow || sent_ < step_ends_)) {
     const auto records = first_frame_of(unsaved_.all().subspan(sent_ - progress_.saved));
@@ -191,6 +207,8 @@ void Attachment::send_unsent() {
 void Attachment::on_answer(const FrameBody& answer) {
   const auto& reply = std::get<WriteReply>(answer);
   lead_at_most_ = runtime().wall_time() - reply.time;
+  heard_ = reply.clock;
+  witness_.hear({}, reply.clock);
   if (reply.position == Position{})
     return ask();  // It only tells the time, and the leader waits for that bound.
   quiet_since_ = now();

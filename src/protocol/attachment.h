@@ -5,6 +5,7 @@
 #include "base/runtime/deferred.h"
 #include "base/util/fifo.h"
 #include "protocol/cluster_client.h"
+#include "protocol/step_witness.h"
 #include "protocol/vouch_messages.h"
 #include "stored/format/write_chain.h"
 
@@ -61,6 +62,7 @@ class Attachment final : Channel::Listener {
   Task<Location> stream_to(Location at);
   Task<Location> watch_for_successor(Location at);
   Task<Location> keep_asking(Address leader);
+  Task<> report_steps(Address leader);
   bool awaits_answer() const { return has_asked_ || !unsaved_.empty(); }
   void ask();
   void send_unsent();
@@ -83,6 +85,8 @@ class Attachment final : Channel::Listener {
   WriteId promised_ = progress_.saved;
   std::optional<WriteReply> late_;  // The oldest answer that awaits a promise.
   Duration lead_at_most_ = WritesFrame{}.lead_at_most;
+  ClockSample heard_;
+  StepWitness witness_;
   Fifo<Record> unsaved_;
   WriteId step_ends_;  // The leader answers no part of a step, so the window must not hold one back.
   Position began_;
@@ -93,6 +97,7 @@ class Attachment final : Channel::Listener {
   // The present attempt to reach a leader.
   std::optional<Channel> channel_;
   Promise<Location> ended_;
+  std::optional<uint64_t> reported_;  // The witness's version.
   WriteId sent_;
   size_t in_flight_ = 0;  // Bytes that are sent and not saved.
   bool must_ask_ = false;

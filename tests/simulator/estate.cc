@@ -76,7 +76,8 @@ Task<> NodeMachine::live() {
                     .journal_disk = disk,
                     .index_disk = index_disk,
                     .journal_size = 16 * kMiB,
-                    .index_memory = kMiB};
+                    .index_memory = kMiB,
+                    .boot = "one"};  // A simulated monotonic clock runs through power cuts.
   parts.ship.batch_bytes = estate_.plan.batch_bytes;
   parts.ship.batch_age = estate_.plan.batch_age;
   parts.ship.cache_size = world().chance(0.5) ? 4 * kMiB : 256 * kKiB;

@@ -13,7 +13,8 @@ namespace {
 
 constexpr Duration kTimeToSweep = 12s;  // A node looks at its journal every five seconds.
 
-using Writes = std::map<std::pair<Timestamp, uint64_t>, Record>;  // By time and hash.
+// By position and hash. The hash covers the label, which a stray may have had put right.
+using Writes = std::map<std::pair<Position, uint64_t>, Record>;
 
 // A record was saved if one that follows from it says that it was committed.
 Task<> add_saved_writes(Journal& journal, StreamId stream, StreamExtent extent, Writes& saved) {
@@ -32,7 +33,7 @@ Task<> add_saved_writes(Journal& journal, StreamId stream, StreamExtent extent, 
         chain.clear();
       for (; !chain.empty() && chain.front().position <= last_committed_before(record); chain.pop_front()) {
         const Record& one = chain.front();
-        if (one.kind == RecordKind::kWrite && !one.is_copy) saved.try_emplace({one.time, one.hash}, one);
+        if (one.kind == RecordKind::kWrite && !one.is_copy) saved.try_emplace({one.position, one.hash}, one);
       }
       chain.push_back(std::move(record));
     }
@@ -67,7 +68,7 @@ Task<> judge_group(Estate& estate, GroupInfo group, Writes saved) {
   const size_t unshipped = saved.size();
   const Rescued rescued =
       co_await rescue(source, {}, [&](size_t, const std::string&, Record change) -> Task<> {
-        const auto found = saved.find({change.time, change.hash});
+        const auto found = saved.find({change.position, change.hash});
         if (found == saved.end()) co_return;
         Record& write = found->second;
         require((!write.expanded_checksum || expand_payload(write)) && write.payload == change.payload &&

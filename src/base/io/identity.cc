@@ -23,6 +23,10 @@ std::string first_line(const std::filesystem::path& path) {
 
 }  // namespace
 
+std::string identity_of_steady_clock() {
+  return first_word("/proc/sys/kernel/random/boot_id") + first_line("/proc/self/timens_offsets");
+}
+
 // Numbers and kernel names change across boots.
 std::string lasting_name_in(const std::filesystem::path& device_folder) {
   const std::string start = first_line(device_folder / "start");

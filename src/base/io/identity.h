@@ -15,4 +15,7 @@ std::string lasting_name_in(const std::filesystem::path& device_folder);
 // The same for the device at `path`. Empty for a file.
 std::string lasting_name_of(const std::filesystem::path& path);
 
+// Processes that get the same answer share a monotonic clock.
+std::string identity_of_steady_clock();
+
 }  // namespace varve

@@ -7,7 +7,7 @@
 
 #include "base/util/units.h"
 #include "node/log/middle_clock.h"
-#include "protocol/health.h"
+#include "node/log/standstill.h"
 #include "stored/format/clock_readings.h"
 
 namespace varve {
@@ -34,20 +34,8 @@ constexpr Duration kLongLeap = 1min;
 // A shorter stall is taken for load, unless another clock has gained meanwhile.
 constexpr Duration kShortestStandstill = 2s;
 
-// Readers and shippers wait for it.
-constexpr Duration kOutsiderPatience = 100ms;
-
 // So that a host whose clock races cannot hold writes up.
 constexpr Duration kBetweenFalseAlarms = 10s;
-
-// The thread may be preempted between reading the two clocks.
-Duration own_offset() {
-  for (int tries = 1;; ++tries) {
-    const Instant before = now();
-    const Timestamp wall = runtime().wall_time();
-    if (now() - before < kAgreement / 10 || tries == 5) return offset_of(wall, before);
-  }
-}
 
 std::vector<Duration> offsets_in(const auto& round) {
   std::vector<Duration> offsets;
@@ -62,14 +50,20 @@ size_t count_near(const auto& round, Duration offset, Duration distance) {
 
 }  // namespace
 
-ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store)
+ClusterClock::ClusterClock(NodeName self, uint64_t life, Directory& directory, RpcClient& rpc,
+                           ObjectStore* store, Echoes& echoes, MachineMemory memory)
     : self_(std::move(self)),
       directory_(directory),
       rpc_(rpc),
       store_(store),
-      offset_(own_offset()),
+      echoes_(echoes),
+      offset_(wall_offset()),
       borne_out_(time()),
-      reading_{.life = runtime().random()} {
+      reading_{.life = life},
+      steps_(std::move(memory), [this] {
+        ++reading_.version;
+        compared_.notify();
+      }) {
   tasks_.spawn(run());
   tasks_.spawn(watch());
   tasks_.spawn(follow_outside());
@@ -87,15 +81,19 @@ Task<> ClusterClock::watch() {
   while (true) {
     co_await sleep_for(kWakeEvery);
     watch_store();
-    const Duration asleep = now() - std::exchange(awake_, now());
-    if (asleep <= kShortestLeap) continue;
-    has_time_ &= asleep <= kLongLeap;
-    has_leapt_ = true;
-    if (asleep > kShortestStandstill) note_standstill(now() - asleep);
-    upset_at_ = now();
-    hosts_.forget();
-    raise_alarm();
+    note_awake();
   }
+}
+
+void ClusterClock::note_awake() {
+  const Duration asleep = now() - std::exchange(awake_, now());
+  if (asleep <= kShortestLeap) return;
+  has_time_ &= asleep <= kLongLeap;
+  has_leapt_ = true;
+  if (asleep > kShortestStandstill) note_standstill(now() - asleep);
+  upset_at_ = now();
+  hosts_.forget();
+  raise_alarm();
 }
 
 void ClusterClock::note_standstill(Instant after) { standstill_ = {time() - (now() - after), now()}; }
@@ -184,6 +182,8 @@ Task<> ClusterClock::run() {
         }
       }
       odd_copies_[self_] = peers_.at(self_).offset;  // So that unjudged_after() sees it step.
+      steps_.hear_time(self_, sample());
+      steps_.keep(offset_);
       note_outside();
       weigh_objection();
       compared_.notify();
@@ -215,8 +215,9 @@ Task<> ClusterClock::compare_after(Timestamp label) {
 }
 
 ClockWord ClusterClock::word() const {
-  return {time(),     margin_ + widest_skew(), runtime().wall_time(), time() - (now() - started_), borne_out_,
-          last_pause_};
+  return {
+      time(),      margin_ + widest_skew(), runtime().wall_time(), time() - (now() - started_), borne_out_,
+      last_pause_, last_standstill()};
 }
 
 // A node that has restarted has a new time, but its machine's clock may still show the error.
@@ -246,35 +247,14 @@ Task<bool> ClusterClock::has_run_since(Timestamp label) {
 }
 
 // Its end is dated afresh, since the time may have been put right meanwhile.
-std::optional<Timestamp> ClusterClock::standstill_since(Timestamp label) const {
+std::optional<Outage> ClusterClock::last_standstill() const {
   if (!standstill_) return std::nullopt;
   const Timestamp noticed(standstill_->noticed.time_since_epoch() + offset_);
-  return label < std::chrono::floor<std::chrono::microseconds>(noticed) ? std::optional(standstill_->after)
-                                                                        : std::nullopt;
+  return Outage{standstill_->after, std::chrono::floor<std::chrono::microseconds>(noticed)};
 }
 
-// It leaves `peers_` to the rounds, which must see that gain for themselves.
-Task<> ClusterClock::ask_outsider(std::vector<NodeName> copies) {
-  watch_store();
-  std::vector<NodeName> others;
-  for (const auto& [node, peer] : peers_) {
-    if (node != self_ && std::ranges::count(copies, node) == 0 && now() - peer.read_at < time_to_notice())
-      others.push_back(node);
-  }
-  if (others.empty()) co_return;
-  const NodeName node = others[runtime().random() % others.size()];
-  const Peer known = peers_.at(node);
-  try {
-    const NodeHealth health =
-        co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kOutsiderPatience);
-    const Duration steady = offset_of(Timestamp(health.steady_time), now());
-    if (health.life != known.life ||
-        steady - (known.offset - known.over_steady) <= kTimeTolerance + known.round_trip)
-      co_return;
-    note_standstill(known.read_at - known.round_trip);
-    raise_alarm();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): silence shows nothing.
-  }
+std::optional<Timestamp> ClusterClock::standstill_since(Timestamp label) const {
+  return began_if_after(last_standstill(), label);
 }
 
 // Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
@@ -283,17 +263,16 @@ Task<> ClusterClock::ask_outsider(std::vector<NodeName> copies) {
 Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes) {
   std::erase(nodes, self_);
   Round round;
-  const Duration own = own_offset();
+  const Duration own = wall_offset();
   round[self_] = update(self_, {.offset = own, .over_steady = own}, own).without_skew(offset_);
   Round undecided;  // Each with the other side's time.
   Signal answered;
   const auto read = [&](size_t index) -> Task<> {
     try {
       const Instant asked = now();
-      const NodeHealth health =
-          co_await rpc_.call(directory_.address_of(nodes[index]), HealthRequest{}, kLongestUsefulReading);
-      const Peer peer{offset_of(health.wall_time, asked), now() - asked, health.life,
-                      offset_of(health.wall_time, Instant(health.steady_time))};
+      const ClockReply reply = co_await read_clock(rpc_, nodes[index], kLongestUsefulReading);
+      const Peer peer{offset_of(reply.wall_time, asked), now() - asked, reply.clock.run.life,
+                      offset_of(reply.wall_time, Instant(reply.clock.steady_time))};
       if (peer.round_trip > kLongestUsefulReading) co_return;
       const Duration earliest = peer.offset - peer.round_trip;
       const Peer known = update(nodes[index], peer, earliest).without_skew(offset_);
@@ -428,6 +407,7 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
     if (!has_parted_) {
       // The clocks stepped at some time since the last quiet round. read_for() tells the logs.
       reading_.clock = std::clamp(confirmed_, time() - (now() - started_), time()) + move;
+      steps_.note_step(move, now() - (time() + move - reading_.clock));
       reading_.time = move < 0s ? time() : Timestamp{};
       // Labels kept to the old clocks until now, but a short step forward was over before that.
       confirmed_ = move < 0s ? time() : std::min(time(), reading_.clock);
@@ -473,6 +453,6 @@ void ClusterClock::note_event() {
   false_alarms_.clear();
 }
 
-Duration ClusterClock::own_error() const { return dispute_ != 0s ? dispute_ : own_offset() - offset_; }
+Duration ClusterClock::own_error() const { return dispute_ != 0s ? dispute_ : wall_offset() - offset_; }
 
 }  // namespace varve

@@ -1,13 +1,16 @@
 // The time that labels records: the median of the nodes' wall clocks, carried between rounds of readings on
 // the monotonic clock. It judges no label. It says what the clocks read, and logs keep that for their readers
-// (stored/format/clock_readings.h). outside_clocks.cc has the store's and the hosts' part, and clock_skew.cc
-// what is no fault. See docs/design/time.md.
+// (stored/format/clock_readings.h). outside_clocks.cc has the store's and the hosts' part, clock_skew.cc what
+// is no fault, and clock_exchange.cc what other machines remember. See docs/design/time.md.
 #pragma once
 
 #include "clients/net/rpc.h"
 #include "clients/s3/object_store.h"
+#include "node/log/clock_exchange.h"
+#include "node/log/echoes.h"
 #include "node/log/host_clocks.h"
 #include "node/log/peer_messages.h"
+#include "node/log/unlogged_steps.h"
 #include "protocol/directory.h"
 #include "stored/format/group_state.h"
 
@@ -23,9 +26,18 @@ class ClusterClock {
  public:
   static constexpr Duration kLongestPause = 10s;  // Between two rounds.
 
-  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store = nullptr);
+  ClusterClock(NodeName self, uint64_t life, Directory& directory, RpcClient& rpc, ObjectStore* store,
+               Echoes& echoes, MachineMemory memory);
+
+  void serve(RpcServer& server);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
+
+  // For a message that is about to leave.
+  ClockSample sample();
+
+  // Another machine has had a message with this date: see echoes.h.
+  void hear_echo(uint64_t life, Duration date);
 
   // If not, time() is this node's word alone, and must label nothing: the node has just started, or its
   // machine may have stood still or leapt.
@@ -80,11 +92,11 @@ class ClusterClock {
   Task<bool> has_run_since(Timestamp label);
 
   // If this machine may have gone back to a snapshot with its memory since `label`: a time from before that.
-  // Another clock has then gained on its own, or it has not run for seconds.
+  // Another clock has then gained on its own, it has not run for seconds, or it has forgotten a message.
   std::optional<Timestamp> standstill_since(Timestamp label) const;
 
-  // Looks for such a gain now, in the store's last date and on one node that is not among `copies`.
-  Task<> ask_outsider(std::vector<NodeName> copies);
+  // Looks for such signs in the store's last date, and on each node that it has not asked since `label`.
+  Task<> ask_witnesses(Timestamp label);
 
   // See HostVotesRequest.
   std::map<std::string, bool> host_votes(Duration lead) const;
@@ -130,6 +142,14 @@ class ClusterClock {
     bool has_failed = false;
   };
 
+  // What has passed between this process and another node.
+  struct Exchange {
+    Duration checked{};  // These two are for the next ClockRequest.
+    uint64_t reports_tag = 0;
+    Instant looked_at = Instant::min();  // By ask_witnesses().
+    uint64_t unanswered = 0;             // Readings in a row.
+  };
+
   struct Standstill {
     Timestamp after;
     Instant noticed;
@@ -146,8 +166,12 @@ class ClusterClock {
   void raise_alarm();
   Task<> watch();
   void watch_store();
+  void note_awake();
   void note_standstill(Instant after);
+  std::optional<Outage> last_standstill() const;
   Task<bool> do_hosts_share(Duration lead);
+  Task<ClockReply> read_clock(RpcClient& rpc, NodeName node, Duration patience);
+  Task<> ask_witness(RpcClient& rpc, NodeName node, Peer known);
   Task<Round> read_clocks(std::vector<NodeName> nodes);
   Peer update(const NodeName& node, Peer read, Duration earliest);
   void follow_skew(Round& round, size_t listed);
@@ -172,6 +196,7 @@ class ClusterClock {
   Directory& directory_;
   RpcClient& rpc_;
   ObjectStore* store_;
+  Echoes& echoes_;
   Duration offset_;
   Duration margin_{};  // How far a round trip may have left `offset_` off.
   Instant started_ = now();
@@ -191,6 +216,9 @@ class ClusterClock {
   bool is_contested_ = false;  // The last round was no such one, and had a clock that differs.
   std::optional<Outage> last_pause_;  // From the last such round before it, until the time was put right.
   std::optional<Standstill> standstill_;
+  std::map<NodeName, Exchange> exchanges_;  // Entries are never erased.
+  std::optional<Instant> forgotten_after_;  // By the last echo that it did not know.
+  Semaphore witness_turn_{1};
   std::optional<StoreClock> store_clock_;
   bool is_behind_store_ = false;  // The store's clock has gained, and most nodes have not been read since.
 
@@ -215,6 +243,7 @@ class ClusterClock {
   Timestamp judged_at_;     // When there last was no objection. Zero after a start or a step.
   Signal alarmed_;
   Signal compared_;
+  UnloggedSteps steps_;
   Scope tasks_;
 };
 

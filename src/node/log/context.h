@@ -22,10 +22,12 @@ struct LogContext {
   RpcClient& rpc;
   RecentRecords recent;
   std::optional<Bucket> bucket;
+  MachineMemory memory;
   Copies copies{journal};
+  Echoes echoes;
   Paths paths{rpc.network()};
-  Peers peers{directory, rpc};
-  ClusterClock clock{self, directory, rpc, bucket ? &bucket->store : nullptr};
+  Peers peers{directory, rpc, echoes, copies.life()};
+  ClusterClock clock{self, copies.life(), directory, rpc, bucket ? &bucket->store : nullptr, echoes, memory};
   Semaphore repair_turn{1};
   uint64_t unreserved_bytes = 0;  // Uncommitted in the logs that this node leads: see room_keeper.h.
   StoreAccess* store = nullptr;

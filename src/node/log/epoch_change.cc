@@ -142,6 +142,19 @@ Timestamp last_moment_before_loss(const GroupState& state, const LogEnd& end) {
   return std::min(state.time, std::max(heard, *end.verified_until));
 }
 
+// A copy that has run all along would have any write that the others have forgotten.
+std::optional<Timestamp> standstill_of_every_copy(const LogEnd& end, const LogSpan& open, Timestamp label) {
+  std::optional<Timestamp> since;
+  for (const Holder& holder : open.holders) {
+    const auto heard = end.clocks.find(holder.node);
+    if (heard == end.clocks.end()) return std::nullopt;
+    const std::optional<Timestamp> began = began_if_after(heard->second.word.standstill, label);
+    if (!began) return std::nullopt;
+    since = std::min(*began, since.value_or(*began));
+  }
+  return since;
+}
+
 struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
@@ -165,7 +178,10 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
     cast_doubt(state, end, placement, time, cleared);
     add_lost_volumes(state, end, placement);
   }
-  if (const auto standstill = clock.standstill_since(end_time)) doubt_standstill(state, *standstill);
+  for (const auto standstill :
+       {clock.standstill_since(end_time), standstill_of_every_copy(end, placement.open, end_time)}) {
+    if (standstill) doubt_standstill(state, *standstill);
+  }
   hold_for_old_stops(state, end.served_until);
 
   // A log that begins with a time follows a deleted group of its name, whose positions users still have.
@@ -383,7 +399,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.opened = make_note(open.epoch, next.state, released.value);
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);
-    note_end(next.placement, old.value, epoch_end, released.value.position);
+    note_end(next.placement, old.value, epoch_end, next.state, released.value.position);
     next.released = released.value;
     KvTransaction swap{
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},

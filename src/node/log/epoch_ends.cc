@@ -1,18 +1,41 @@
 #include "node/log/epoch_ends.h"
 
+#include <ranges>
+
+#include "stored/format/doubts.h"
+
 namespace varve {
 namespace {
 
 // A node that has missed more epochs may store strays that history has.
 constexpr size_t kEndsKept = 32;
 
+// As many older ends are kept for moments that may lack writes, since those date the strays.
+std::set<Epoch> older_ends_of_losses(const std::map<Epoch, EpochEnd>& ends, const GroupState& state) {
+  const std::vector<Outage> gaps = state.gaps_and_withheld();
+  const std::vector<Outage> doubts = doubtful_stretches(state);
+  std::set<Epoch> epochs;
+  for (const auto& [epoch, end] : ends | std::views::reverse | std::views::drop(kEndsKept)) {
+    if (epochs.size() < kEndsKept &&
+        (find_outage(gaps, end.time) != nullptr || find_outage(doubts, end.time) != nullptr))
+      epochs.insert(epoch);
+  }
+  return epochs;
+}
+
 }  // namespace
 
-void note_end(Placement& next, const Placement& old, EpochEnd end, Position released) {
+void note_end(Placement& next, const Placement& old, EpochEnd end, const GroupState& opened,
+              Position released) {
+  end.resumed = opened.position;
+  end.time = opened.time;
   std::map<Epoch, EpochEnd>& ends = next.ends;
   for (const UnheardCopy& copy : old.unheard) ends.try_emplace(copy.epoch, EpochEnd{copy.released});
   if (old.open.epoch == Epoch{}) {
-    for (const LogSpan& inherited : old.closed) ends[inherited.epoch] = {released, inherited.end()};
+    for (const LogSpan& inherited : old.closed)
+      ends[inherited.epoch] = {released, inherited.end(), end.resumed, end.time};
+    // It stands for the other epochs from before an adoption.
+    if (old.era > 0) ends[last_epoch(old)] = {.resumed = end.resumed, .time = end.time};
   } else {
     ends[old.open.epoch] = end;
   }
@@ -20,10 +43,11 @@ void note_end(Placement& next, const Placement& old, EpochEnd end, Position rele
     earlier.shared = std::min(earlier.shared, end.last.position);
     if (earlier.last.position > end.last.position) earlier.last = end.last;
   }
-  for (auto oldest = ends.begin(); oldest != ends.end() && ends.size() > kEndsKept;) {
+  const std::set<Epoch> of_losses = older_ends_of_losses(ends, opened);
+  for (auto oldest = ends.begin(); oldest != ends.end() && ends.size() > kEndsKept + of_losses.size();) {
     const bool is_in_use = std::ranges::count(next.closed, oldest->first, &LogSpan::epoch) > 0 ||
                            std::ranges::count(next.unheard, oldest->first, &UnheardCopy::epoch) > 0;
-    oldest = is_in_use ? std::next(oldest) : ends.erase(oldest);
+    oldest = is_in_use || of_losses.contains(oldest->first) ? std::next(oldest) : ends.erase(oldest);
   }
 }
 
@@ -39,6 +63,16 @@ std::optional<EpochEnd> find_end(const Placement& placement, Epoch epoch) {
     if (span.epoch == epoch) end = {span.last, span.end()};
   }
   return end;
+}
+
+// Positions jump after a loss, so they also place the records of an epoch that etcd has forgotten.
+Timestamp ended_by(const Placement& placement, Epoch epoch, Position position) {
+  Timestamp passed = Timestamp::max();
+  for (const auto& [other, end] : placement.ends) {
+    if (other == epoch && end.time != Timestamp{}) return end.time;
+    if (end.resumed > position) passed = std::min(passed, end.time);
+  }
+  return passed;
 }
 
 TrimRequest make_trim(GroupId group, const Placement& placement, Position released, const NodeName& node) {

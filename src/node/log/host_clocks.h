@@ -10,19 +10,12 @@
 #include <string>
 
 #include "base/runtime/runtime.h"
-#include "base/util/time.h"
+#include "protocol/clock_offset.h"
 
 namespace varve {
 
-// No sum of two leads overflows.
-constexpr Timestamp kLatestClock{std::chrono::years(140)};
-
 // Clocks that are this close, and are not seen to step or stand still, agree.
 constexpr Duration kOrdinarySkew = 25ms;
-
-inline Duration offset_of(Timestamp wall, Instant at) {
-  return std::clamp(wall, Timestamp{}, kLatestClock).time_since_epoch() - at.time_since_epoch();
-}
 
 // How far a clock may be ahead of the cluster's time.
 struct LeadBounds {

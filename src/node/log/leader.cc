@@ -427,12 +427,12 @@ bool Leader::holds_old_segments() const {
 }
 
 Task<> Leader::note_served(Timestamp time) {
-  if (time > served_until_) co_await look_for_standstill();
+  if (time > served_until_) co_await look_for_standstill(time);
   co_await note_in_etcd(time);
 }
 
-Task<> Leader::look_for_standstill() {
-  co_await context_.clock.ask_outsider(placement_.open.nodes());
+Task<> Leader::look_for_standstill(Timestamp label) {
+  co_await context_.clock.ask_witnesses(label);
   if (!context_.clock.standstill_since(committed_.time) || !can_commit() || is_out_of_room_) co_return;
   try {
     co_await with_timeout(kConfirmPatience, "committing to the group's log", tick());

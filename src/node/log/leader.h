@@ -48,9 +48,9 @@ class Leader : public GroupLog {
   // It is the next two in turn.
   Task<> note_served(Timestamp time) override;
 
-  // If a clock outside the copies shows that this machine has just stood still, commits what follows from
-  // that.
-  Task<> look_for_standstill();
+  // If another machine shows that this one stood still or went back before it gave `label`, commits what
+  // follows from that.
+  Task<> look_for_standstill(Timestamp label = Timestamp::max());
   Task<> note_in_etcd(Timestamp time);
 
   void add_late_vouches(GroupState& state) const override;

@@ -63,6 +63,7 @@ class Sweep {
       for (Record& record : records) {
         writer.see(record);
         if (!is_of_application(record) || was_sent_again(record)) continue;
+        record.time = date_of(record);
         if (!co_await can_judge(record)) co_return false;
         if (!may_be_lost(record.time) || (record.expanded_checksum && !expand_payload(record))) continue;
         if (!writer.has_room_for(record)) {
@@ -101,6 +102,13 @@ class Sweep {
     const VolumeState& volume = found->second;
     return volume.session != Session{} && volume.session_began <= end_->shared &&
            write.write <= volume.last_write;
+  }
+
+  // Its leader's clock may have been ahead, and the reading that said so lost with it. But no write of an
+  // epoch is saved after the next has opened, so one that the log has lost is missing from that moment.
+  Timestamp date_of(const Record& write) const {
+    const Timestamp ended = ended_by(placement_, stream_.epoch, write.position);
+    return ended < write.time && find_outage(inexact_, ended) != nullptr ? ended : write.time;
   }
 
   // The released state must have all that the leader has found out about this epoch. A label from the future

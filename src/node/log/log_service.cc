@@ -32,9 +32,11 @@ constexpr Duration kTotalsLast = 250ms;
 class RunningLogService : public LogService {
  public:
   explicit RunningLogService(const Parts& parts)
-      : context_{parts.self,    parts.kv,  parts.directory,
-                 parts.journal, parts.rpc, RecentRecords(parts.record_memory),
-                 parts.bucket} {
+      : context_{parts.self,      parts.kv,
+                 parts.directory, parts.journal,
+                 parts.rpc,       RecentRecords(parts.record_memory),
+                 parts.bucket,    {parts.disk, parts.boot}} {
+    context_.clock.serve(parts.server);
     serve_peers(parts.server);
     serve_clients(parts.server);
     parts.server.handle_links(std::bind_front(&FrameServer::serve, &frames_));
@@ -187,6 +189,8 @@ class RunningLogService : public LogService {
     });
     server.handle<SealRequest>({Role::kNode}, [this](Identity, SealRequest request) -> Task<SealReply> {
       SealReply reply = co_await context_.copies.handle(std::move(request));
+      // A machine that has just woken may have gone back, and the next leader must hear of that.
+      if (!context_.clock.is_checked()) co_await context_.clock.ask_witnesses(Timestamp::max());
       reply.clock = context_.clock.word();
       co_return reply;
     });
@@ -211,6 +215,7 @@ class RunningLogService : public LogService {
                                    if (request.try_store && context_.store != nullptr)
                                      context_.store->keep_trying();
                                    if (request.try_disk) outlier_check_.keep_trying_disk();
+                                   context_.echoes.hear(caller.name, request.life, request.steady_time);
                                    context_.peers.note_wait_of(caller.name, request.waited);
                                    co_return health();
                                  });
@@ -283,7 +288,7 @@ class RunningLogService : public LogService {
             .etcd = context_.etcd_contact(),
             .store = context_.store_contact(),
             .last_release_age = context_.copies.last_release_age(),
-            .steady_time = now().time_since_epoch(),
+            .steady_time = context_.echoes.date_message(),
             .delays = outlier_check_.delays(),
             .slow_part = outlier_check_.slow_part()};
   }

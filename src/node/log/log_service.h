@@ -23,6 +23,8 @@ class LogService : public LedLogs {
         server;  // Gets the handlers of protocol/log_messages.h. Stop it before destroying the service.
     uint64_t record_memory = 0;  // See recent_records.h.
     std::optional<Bucket> bucket;
+    Disk* disk = nullptr;  // These two: see MachineMemory.
+    std::string boot;
   };
 
   static std::unique_ptr<LogService> start(Parts parts);

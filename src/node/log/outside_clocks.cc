@@ -284,6 +284,7 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
     if (last.life == reading.life ? reading.stepped < last.stepped : time < reading_.time + time_to_notice())
       reading.clock = std::min(reading.clock, reading_.clock);
   }
+  reading.shown_twice = steps_.shown_twice(log, labels_before(log, reading.life), offset_, time_to_notice());
   if (outside_rival_ < 0s) reading.least = std::min(reading.least, outside_rival_);
   if (outside_rival_ > 0s) reading.most = std::max(reading.most, outside_rival_);
   if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {

@@ -53,6 +53,7 @@ struct ClockWord {
   Timestamp started;
   Timestamp borne_out;  // When most nodes last agreed with it.
   std::optional<Outage> last_pause;
+  std::optional<Outage> standstill;  // Until it was noticed. See ClusterClock::standstill_since().
 };
 
 struct SealReply {

@@ -69,6 +69,7 @@ Task<> Peers::ask(NodeName node, Peer& peer) {
     const Instant asked = peer.asked_at = now();
     if (!was_down) peer.packets_resent = rpc_.packets_resent(address);
     peer.health = co_await (was_down ? ask_twice(callee, question) : ask_health(callee, question));
+    echoes_.hear(node, peer.health->life, peer.health->steady_time);
     const bool was_late = was_down || now() - asked >= kLateFromLoss;
     if (was_late && peer.is_watched() && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
     peer.pressure = {peer.health->fullness(), peer.health->group_limit};
@@ -102,6 +103,8 @@ Task<NodeHealth> Peers::ask_health(Callee callee, HealthRequest question) {
 Task<NodeHealth> Peers::ask_twice(Callee callee, HealthRequest question) {
   for (int tries = 1;; ++tries) {
     measure_slowness();
+    question.life = life_;
+    question.steady_time = echoes_.date_message();
     try {
       co_return co_await rpc_.call(callee, question, stretched(kPingTimeout));
     } catch (const Error&) {

@@ -7,6 +7,7 @@
 
 #include "clients/net/rpc.h"
 #include "node/log/delay_meter.h"
+#include "node/log/echoes.h"
 #include "node/log/intake.h"
 #include "protocol/directory.h"
 #include "protocol/health.h"
@@ -15,7 +16,8 @@ namespace varve {
 
 class Peers {
  public:
-  Peers(Directory& directory, RpcClient& rpc) : directory_(directory), rpc_(rpc) {}
+  Peers(Directory& directory, RpcClient& rpc, Echoes& echoes, uint64_t life)
+      : directory_(directory), rpc_(rpc), echoes_(echoes), life_(life) {}
 
   // Pings exactly these nodes from now on: those that this one shares an open epoch with, or a few others.
   void watch(const std::set<NodeName>& nodes);
@@ -95,6 +97,8 @@ class Peers {
 
   Directory& directory_;
   RpcClient& rpc_;
+  Echoes& echoes_;
+  uint64_t life_;
   Signal lost_;
   double slowness_ = 1;
   Instant lossy_until_ = Instant::min();

@@ -6,6 +6,11 @@
 
 namespace varve {
 
+// When `standstill` began, if it was noticed after `label`.
+inline std::optional<Timestamp> began_if_after(const std::optional<Outage>& standstill, Timestamp label) {
+  return standstill && label < standstill->to ? std::optional(standstill->from) : std::nullopt;
+}
+
 // For a log that has had no record since this machine's standstill, which began after `since`. Returns
 // whether it has cast any doubt.
 inline bool doubt_standstill(GroupState& state, Timestamp since) {

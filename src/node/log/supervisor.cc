@@ -499,6 +499,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
 }
 
 Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand) {
+  co_await leader->look_for_standstill();
   const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies,
                                 leader->write_rate(), is_by_hand};
   // The successor seals this epoch first, so writes would wait for as long as the next cannot be opened.

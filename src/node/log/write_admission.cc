@@ -26,6 +26,11 @@ uint64_t content_bytes(std::span<const Record> records) {
   return bytes;
 }
 
+void send(const ReturnPath& back, WriteReply reply, ClusterClock& clock) {
+  reply.clock = clock.sample();
+  back.answer(reply);
+}
+
 }  // namespace
 
 WriteAdmission::WriteAdmission(LogContext& context, std::shared_ptr<Leader> leader)
@@ -58,6 +63,7 @@ const VolumeState& WriteAdmission::session_of(const std::string& host, const Wri
 
 void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<Record> records) {
   const auto& head = std::get<WritesFrame>(frame.body);
+  context_.clock.hear_echo(head.heard.run.life, head.heard.steady_time);
   WriteId last_write;
   try {
     last_write = session_of(link.peer().name, head).last_write;
@@ -81,7 +87,7 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
     context_.clock.hear(link.peer().name, head.wall_time, head.lead_at_most);
   } else {
     // A late frame looks the same as nodes that are fast. The host's next one tells which it is.
-    feed.back.answer(WriteReply{.time = context_.clock.time()});
+    send(feed.back, {.time = context_.clock.time()}, context_.clock);
   }
   feed.head.acknowledged = std::max(feed.head.acknowledged, head.acknowledged);
   const bool has_old = feed.records.add(records, last_write);
@@ -207,7 +213,7 @@ void WriteAdmission::append(Feed& feed, size_t count) {
                          volume.write_hash,
                          bypass_needs(head),
                          may_acknowledge_until(head, volume)};
-  if (reply.position <= leader_->committed().position) return feed.back.answer(reply);
+  if (reply.position <= leader_->committed().position) return send(feed.back, reply, context_.clock);
   if (std::exchange(feed.last_answer, reply.position) != reply.position)
     answers_.push_back({&feed, feed.head.session, feed.back.channel(), reply});
 }
@@ -229,7 +235,7 @@ void WriteAdmission::follow_log() {
   for (const Answer& answer : due) {
     const Feed& feed = *answer.feed;
     if (feed.due == &answer && answer.session == feed.head.session && answer.channel == feed.back.channel())
-      feed.back.answer(answer.reply);
+      send(feed.back, answer.reply, context_.clock);
   }
   for (size_t count = due.size(); count > 0; --count) answers_.take_front();
   if (!waiting_.empty() && now() >= slowed_until_) admit_waiting();

@@ -39,8 +39,8 @@ class WiredNode : public Node {
         journal_(std::move(journal)),
         rpc_(parts.network),
         cluster_(rpc_, {parts.self.address}),
-        logs_(LogService::start(
-            {name_, kv_, *directory_, *journal_, rpc_, server_, parts.record_memory, parts.bucket})),
+        logs_(LogService::start({name_, kv_, *directory_, *journal_, rpc_, server_, parts.record_memory,
+                                 parts.bucket, &parts.journal_disk, parts.boot})),
         link_({name_, parts.bucket.store, *directory_, rpc_, server_, parts.link}),
         index_(name_, *directory_, rpc_, server_, parts.index_disk, link_.store(Purpose::kRoutine),
                parts.bucket.key, parts.index_memory),

@@ -35,6 +35,7 @@ class Node {
     CollectOptions collect;
     Duration trend_period{};  // Zero to keep no trend, and not to watch the store.
     RefreshOptions refresh;
+    std::string boot;  // Names its monotonic clock. Empty if that cannot be told.
   };
 
   // Returns once it is listening, which waits for etcd.

@@ -13,6 +13,9 @@ using Readings = std::span<const ClockReading>;
 constexpr size_t kMaxReadings = 32;
 constexpr size_t kMaxMistimed = 100;
 
+// A witness of a step may be heard only after several changes of leader.
+constexpr size_t kMostLastLabels = 8;
+
 // Only so many of the newest are kept for a small lead of the hosts, since each slow frame shows one.
 constexpr size_t kMostAwaiting = 4;
 
@@ -142,6 +145,7 @@ std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> u
     const ClockReading* next = i + 1 < readings.size() ? &readings[i + 1] : nullptr;
     const bool is_wrong = is_outvoted(readings, stepped, i);
     if (reading.ends_error) refuse(reading.after, reading.time);
+    if (reading.shown_twice && !is_wrong) refuse(reading.shown_twice->from, reading.shown_twice->to);
     std::optional<Timestamp> until = next != nullptr ? std::optional(next->time) : std::nullopt;
     // If its leader was lost in a dispute, no write was made much later than the rival clock allows.
     if (!is_wrong && next != nullptr && next->life != reading.life)
@@ -199,10 +203,11 @@ bool drop_one(std::vector<ClockReading>& readings) {
   return false;
 }
 
-// Whether `later` only adds outside clocks that had not been heard.
+// Whether `later` only adds outside clocks or witnesses that had not been heard.
 bool completes(const ClockReading& earlier, const ClockReading& later) {
   const auto& [store, hosts] = earlier.outside;
   return runs_on(earlier, later) && earlier.least == later.least && earlier.most == later.most &&
+         (!earlier.shown_twice || !later.shown_twice || earlier.shown_twice->to == later.shown_twice->to) &&
          (!store || store == later.outside.store) && (!hosts || hosts == later.outside.hosts);
 }
 
@@ -258,7 +263,16 @@ void leave_unconfirmed(GroupState& log, Timestamp from, Timestamp to) {
   join_oldest(log.unconfirmed);
 }
 
+std::vector<LastLabel> labels_before(const GroupState& log, uint64_t life) {
+  std::vector<LastLabel> labels = log.last_labels;
+  if (log.clock_readings.empty() || log.clock_readings.back().life == life) return labels;
+  labels.push_back({log.clock_readings.back().life, log.clock_readings.back().stepped, log.time});
+  if (labels.size() > kMostLastLabels) labels.erase(labels.begin());
+  return labels;
+}
+
 void add_reading(GroupState& log, ClockReading reading) {
+  log.last_labels = labels_before(log, reading.life);
   std::vector<ClockReading>& readings = log.clock_readings;
   // Only the clock that gave the labels can be borne out.
   if (log.unconfirmed_after && !readings.empty() && !runs_on(readings.back(), reading)) {
@@ -277,6 +291,7 @@ void add_reading(GroupState& log, ClockReading reading) {
   if (!readings.empty() && completes(readings.back(), reading)) {
     readings.back().outside = reading.outside;
     readings.back().version = reading.version;
+    if (reading.shown_twice) readings.back().shown_twice = reading.shown_twice;
   } else {
     readings.push_back(reading);
   }

@@ -30,6 +30,9 @@ std::vector<Outage> unconfirmed_times(const GroupState& log);
 // Nothing can bear out the labels between these two any more.
 void leave_unconfirmed(GroupState& log, Timestamp from, Timestamp to);
 
+// Where the log's last leaders ended, once the process `life` leads it.
+std::vector<LastLabel> labels_before(const GroupState& log, uint64_t life);
+
 // Appends `reading`, and drops those that no longer tell anything.
 void add_reading(GroupState& log, ClockReading reading);
 

@@ -70,7 +70,7 @@ struct SilentCopy {
       record.volume = lost.find_volume("v").value();
       record.write = lost.volumes.at(record.volume).last_write + 1;
       record.position = lost.position + 1;
-      record.time = lost.time + 1us;
+      record.time = std::max(lost.time, log.state.time + clock_lead) + 1us;
       record.hash = record.hash_after(lost.hash);
       lost.apply(record);
     }
@@ -130,6 +130,7 @@ struct SilentCopy {
   Estate& estate;
   bool is_in_copy = false;
   size_t lost_everywhere = SIZE_MAX;
+  Duration clock_lead{};  // Of the leader, when it labelled the unseen writes.
   TestHost host{estate};
   std::unique_ptr<Kv> kv = estate.etcd.attach("admin");
   std::unique_ptr<Network> network = estate.network.attach({Role::kHost, "host"});
@@ -166,6 +167,30 @@ TEST(Rescue, GivesASilentCopysWritesAndThoseMadeInsideTheGap) {
 }
 
 // The host's primary lacks the unseen writes, as one that was restored from `latest` does.
+// Their labels are exact moments by the time that the copy returns, or only long after it has.
+TEST(Rescue, GivesThemThoughTheirLeadersClockWasAheadByMoreThanTheGap) {
+  for (const auto& [lead, epochs] : {std::pair(60s, 0), {60s, 40}, {200s, 0}}) {
+    tell([&](SilentCopy& story, Estate& estate) -> Task<> {
+      story.clock_lead = lead;
+      co_await story.begin();
+      co_await story.report_loss();
+      co_await story.host.protect();
+      for (int epoch = 0; epoch < epochs; ++epoch) {
+        std::vector<NodeName> copies = (co_await status_of(estate)).copies;
+        std::ranges::reverse(copies);
+        co_await estate.admin.call_leader("g", MoveLogRequest{.copies = copies}, 30s);
+      }
+      co_await sleep_for(70s);
+      const std::vector<Outage> gaps = (co_await estate.state()).gaps;
+      EXPECT_LT(gaps.at(0).to.value(), story.log.state.time + lead);
+      co_await story.bring_back();
+      co_await sleep_for(90s);
+      co_await await_job(estate.admin, CollectRequest{}, 1min);
+      co_await story.expect_all_back(true);
+    });
+  }
+}
+
 TEST(Rescue, GivesThemThoughTheVolumeWasRecoveredFirst) {
   tell([](SilentCopy& story, Estate&) -> Task<> {
     co_await story.begin();

@@ -60,7 +60,8 @@ TEST(Restore, GoesOnAfterAPowerCutWhileItsTailIsShipped) {
     co_await host.protect();
     for (int round = 0; round < 4; ++round) {
       co_await estate.ship();
-      co_await host.scribble(100);
+      co_await host.scribble(round < 3 ? 130
+                                       : 20);  // A short tail, so that the cut comes well into the packs.
     }
     TestReader reader(estate);
     const auto moment = co_await reader.open(Latest{});

@@ -297,25 +297,6 @@ TEST(Log, ATimeHasNoVerdictWhileAStepIsUnnoticed) {
   });
 }
 
-TEST(KnownIssue, AStepBackWhileNoNodeRunsIsDatedFromTheirStart) {
-  expect_known_issue("a time that was shown twice is served", [](bool are_down) {
-    with_spells([=](Spells& test) -> Task<> {
-      for (const NodeName& node : test.nodes) {
-        if (are_down) test.cluster.kill(node);
-        test.cluster.machine(node).process.shift_wall_clock(-20s);
-      }
-      dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-20s);
-      const Timestamp stepped = test.cluster.world.true_time() - 20s;
-      co_await sleep_for(10s);
-      for (const NodeName& node : test.nodes) {
-        if (are_down) co_await test.cluster.start(node);
-      }
-      co_await test.pass();
-      EXPECT_TRUE(co_await test.refuses(stepped + 2s)) << "a time that was shown twice is served";
-    });
-  });
-}
-
 // The host's last frames still show the old time, and it may be mended later than the nodes.
 TEST(Log, AHostThatStepsTooLiftsNoRefusalOfTimesThatAreShownTwice) {
   for (const Duration host_is_later_by : {0s, 3s}) {

@@ -585,6 +585,91 @@ TEST(GoneBack, AReaderIsToldOfAStandstillThatOnlyAnotherNodeShows) {
   });
 }
 
+// The host is dead. The copies stall for too short a time to show, and their clocks run on. `witness` gets a
+// message that one of them sent meanwhile, as it would have before they went back.
+void go_back_briefly(const std::function<Task<>(LogCluster&, NodeName witness, NodeName, ClockSample)>& tell,
+                     const std::function<Task<GroupState>(LogCluster&, NodeName witness)>& look) {
+  for (const bool has_gone_back : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(5);
+      co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+      TestHost host(cluster);
+      co_await host.attach();
+      co_await host.write();
+      const WriteReply last = host.attachment->progress();
+      host.attachment.reset();
+      co_await sleep_for(cluster.world.between(3s, 4s));
+      ClockSample sent = last.clock;
+      if (has_gone_back) sent.steady_time = cluster.machine("n1").process.now().time_since_epoch() + 100ms;
+      co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+        if (part == 0) co_return co_await pause_together(cluster, {"n1", "n2"}, 200ms, false, 0s);
+        co_await sleep_for(100ms);
+        co_await tell(cluster, "n5", "n1", sent);
+      });
+      const GroupState state = co_await look(cluster, "n5");
+      EXPECT_EQ(is_exact(state, state.time), !has_gone_back);
+      EXPECT_TRUE(is_exact(state, last.time));
+    });
+  }
+}
+
+Task<> ping_as(LogCluster& cluster, NodeName witness, NodeName sender, ClockSample sent) {
+  const auto network = cluster.network.attach({Role::kNode, sender});
+  RpcClient past(*network);
+  const HealthRequest ping{.life = sent.run.life, .steady_time = sent.steady_time};
+  co_await past.call(Address(witness + ":1"), ping, 1s);
+}
+
+Task<GroupState> read_state(LogCluster& cluster, NodeName /*witness*/) {
+  co_return (co_await cluster.admin.call_leader("g", LogStatusRequest{.to_read = true}, 5s)).state;
+}
+
+TEST(GoneBack, OneNodeThatHasHeardWhatTheCopiesForgotTellsBeforeAMomentIsRead) {
+  go_back_briefly(ping_as, read_state);
+}
+
+TEST(GoneBack, OrBeforeTheLogMovesToOtherNodes) {
+  go_back_briefly(ping_as, [](LogCluster& cluster, NodeName witness) -> Task<GroupState> {
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n3", "n4"}}, 5s);
+    co_return co_await read_state(cluster, witness);
+  });
+}
+
+TEST(GoneBack, AndSoDoesAnotherGroupsHost) {
+  const auto write_as_host = [](LogCluster& cluster, NodeName, NodeName leader, ClockSample sent) -> Task<> {
+    co_await sleep_for(200ms);  // Until the leader runs again.
+    co_await cluster.add_group("other");
+    MoveLogRequest move{.copies = {leader, "n3"}};
+    co_await cluster.admin.call_leader("other", move, 5s);
+    TestHost other(cluster, "second", "other");
+    const WritesFrame frame{.group = (co_await cluster.status("other")).group.id, .heard = sent};
+    co_await failure_of(exchange_frame(other.client.paths(), leader + ":1", frame, {}, 1s));
+  };
+  go_back_briefly(write_as_host, read_state);
+}
+
+// Only the copies know that they have stood still.
+TEST(GoneBack, ANodeThatTakesOverFromCopiesThatHaveStoodStillDoubtsTheLog) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.attachment.reset();
+    const GroupId group = (co_await cluster.status()).group.id;
+    const Epoch epoch = (co_await load<Placement>(*cluster.kv, placement_key(group))).value.open.epoch;
+    const auto network = cluster.network.attach({Role::kNode, "peer"});
+    RpcClient peer(*network);
+    co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+      if (part == 0) co_return co_await pause_together(cluster, {"n1", "n2"}, 3s, false);
+      co_await sleep_for(2900ms);
+      co_await failure_of(peer.call(Address("n3:1"), TakeOverRequest{group, epoch, {"n3", "n2"}}, 5s));
+    });
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_FALSE(is_exact(state, state.time));
+  });
+}
+
 // No later record shows whether it was acknowledged.
 TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
   simulate([](LogCluster& cluster) -> Task<> {

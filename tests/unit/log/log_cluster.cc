@@ -32,8 +32,16 @@ Task<> LogCluster::start(NodeName name) {
     host.running.reset(
         new Running{network.attach({Role::kNode, name}), etcd.attach(name), std::move(journal)});
     Running& node = *host.running;
-    node.logs = LogService::start(
-        {name, *node.kv, node.directory, *node.journal, node.rpc, node.server, record_memory});
+    node.logs = LogService::start({name,
+                                   *node.kv,
+                                   node.directory,
+                                   *node.journal,
+                                   node.rpc,
+                                   node.server,
+                                   record_memory,
+                                   {},
+                                   &host.disk,
+                                   host.boot});
     node.server.start(node.network->listen(name + ":1"));
   };
   const Promise<> booted;

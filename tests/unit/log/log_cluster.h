@@ -29,6 +29,7 @@ class LogCluster {
   struct Machine {
     sim::Process& process;
     sim::SimDisk disk;
+    std::string boot;  // If it is set, the node keeps what it has witnessed for that boot.
     std::unique_ptr<Running> running;
     Scope starting;
     Machine(sim::Process& runs_in, sim::World& world) : process(runs_in), disk(world) {}
