@@ -143,3 +143,21 @@ The run is bound by the processor. clang-tidy took 275 CPU minutes, the simulato
 So no order reaches 22 minutes: the work must shrink. The unit tests of `splitter` and `log` under the sanitizers come first, and then linting only what has changed.
 
 With 48 restores at once in each share, 109 of the machine's 128 GB were in use at one look. It is 24 now, which no whole run has had yet.
+
+## Less work, and a fairer share of the processor
+
+**The tests starved each other.** We had blamed the idle stages. But the idle stages got only about a quarter of the machine, and the fault lay in the sessions: each daemon of a lab has its own,
+while every worker of pytest, with all its splitters, loads and restores, was in one. So a splitter of one share of the promise check stood in line with 24 restores of each other share, for the time that one etcd gets.
+On one core, beside three daemons and 24 spinners of its own session, a spinner got 0.04 s in 4 s. With those 24 in another session it got 0.79 s, like each daemon.
+Now each worker has a session, and so has each share and benchmark. Ctrl-C still stops their labs, after about 8 s. We did not reproduce a failed test from this cause.
+
+| Change | Result |
+| --- | --- |
+| **clang-tidy 22**, which skips the libraries' headers | 127 CPU minutes for the whole tree, where version 19 took 275. Three files side by side: 51 s against 93. It has every check that 19 ran, and 19 more. Five of the new ones fire on sound code, and are off |
+| **The simulated world wraps no callback in another**, reuses its entries, and copies with `memmove` | 18% less for three tests of `splitter` under the sanitizers, and nothing without them. The copy alone had been 17% of a profile of `log`: `std::ranges::copy` moves constant bytes one by one. 16 seeds give the same trace |
+| `quarantine_size_mb` of 64, 16 or 4 | 15 to 25% **more**, in one run each. We had guessed that the allocator's 40% were cache misses that a small quarantine would spare |
+| `malloc_context_size=8`, `max_malloc_fill_size=0`, never releasing memory | No gain |
+| The noise of `splitter`'s tests in eight lanes, with the same bytes | 30% less for the noise, which matters in one test. Not kept |
+| A profile of a share of the promise check, under the sanitizers | Flat. The kernel has 30%, the sanitizer's allocator about 15%, and no function of ours 1% |
+
+Without the sanitizers all unit tests take about 40 CPU minutes, and the longest 81 s.
