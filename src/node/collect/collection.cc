@@ -31,6 +31,9 @@ constexpr Duration kRoutineLookLasts =
 constexpr size_t kMemoryOfCandidate = 2 * kKiB;
 constexpr size_t kLeastCandidates = 1024;
 
+// Whose versions etcd may keep after their deletion, at about six bytes each.
+constexpr uint64_t kMostSpentPacks = 50'000;
+
 // Only a listing of everything finds what landed after it was swept.
 constexpr uint64_t kObjectsAlwaysListed = 50'000;
 constexpr Duration kListAllEvery = 24h;
@@ -68,6 +71,7 @@ Task<CollectReport> Collection::run(CollectorStatus& status) {
   const uint32_t era = co_await confirm_ownership(parts_.kv, parts_.bucket);
   // Before the roots, so that its sheets are no newer than any of them.
   co_await ledger_.load(era);
+  forgotten_ = co_await last_forgetting(parts_.kv);
   Roots roots = co_await first_roots(era);
   co_await condemned_.refresh();
   const CondemnedObjects condemned_before = condemned_.objects();
@@ -207,7 +211,7 @@ std::vector<HollowJob> Collection::plan_hollowing() {
       note_examined(facts, ledger_.table.named(pack), share, settings_.economy);
       if (facts.pays)
         jobs.push_back({pack, facts.version, facts.size, share, encode_bitmap(cells.bitmap()),
-                        settings_.counts_on_upkeep_node});
+                        settings_.counts_on_upkeep_node, forgotten_});
     }
   }
   return jobs;
@@ -249,6 +253,7 @@ Task<> Collection::sweep(Roots roots, const CondemnedObjects& condemned_before) 
   }
 
   doing_ = "sweeping";
+  if (settings_.kind != kWithoutUploads) co_await choose_what_to_forget();
   std::vector<HollowJob> jobs = co_await offload(Pool::kCompute, [&] { return plan_hollowing(); });
   std::erase_if(jobs, [&](const HollowJob& job) { return !to_hollow.contains(job.pack); });
   co_await dispatcher_.hand_out(std::move(jobs));
@@ -261,6 +266,19 @@ Task<> Collection::sweep(Roots roots, const CondemnedObjects& condemned_before) 
   if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
   report_totals();
   co_await offload(Pool::kCompute, [&] { forget_dead(ledger_.table, doomed_, needs_.candidates()); });
+}
+
+// Forgetting voids the jobs that wait, so it is put off while any do. But a later collection finds no pack
+// doomed whose writer has nothing left.
+Task<> Collection::choose_what_to_forget() {
+  ObjectSet spent = co_await find_allotted(parts_.kv, doomed_);
+  if (spent.size() == 0) co_return;
+  const std::vector<uint64_t> lasting = needs_.objects().writers();
+  const auto lasts = [&](uint64_t writer) { return std::ranges::count(lasting, writer) > 0; };
+  if (met_earlier_jobs_ && spent.size() < kMostSpentPacks && std::ranges::all_of(spent.writers(), lasts))
+    co_return;
+  forgotten_ = co_await begin_forgetting(parts_.kv, forgotten_);
+  to_forget_ = std::move(spent);
 }
 
 // Retiring any writer is safe. Those that are retired here have nothing left that a commit could want.
@@ -303,7 +321,7 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
   }
   for (const OpenObjects& node : open_) enrolled.erase(node.first.writer);
   if (stock_.has_listed_all()) co_await condemned_.retire({enrolled.begin(), enrolled.end()});
-  co_await drop_allotments(kv, doomed_);
+  co_await drop_allotments(kv, to_forget_);
   for (const auto& [object, what] : damage) {
     if (!needed.contains(object)) co_await clear_damage(kv, object);
   }

@@ -57,6 +57,7 @@ class Collection {
   Task<ObjectSet> hold();
   std::vector<HollowJob> plan_hollowing();
   Task<> sweep(Roots roots, const CondemnedObjects& condemned_before);
+  Task<> choose_what_to_forget();
   Task<> tidy(const Roots& roots, std::set<uint64_t> enrolled, CollectorStatus& status);
   Task<> reenter(const ObjectSet& outdated);
   Task<std::map<PackId, Damage>> compare_listing(ObjectSet expected);
@@ -86,6 +87,8 @@ class Collection {
   ObjectSet held_;
   ObjectSet doomed_;                   // Every id that was drawn, and is neither needed, open nor held.
   std::vector<StoredObject> garbage_;  // Those of them that may be in the store.
+  ObjectSet to_forget_;                // Those of them whose versions are dropped from etcd.
+  Revision forgotten_;                 // See versions.h.
   std::set<PackId> to_check_;          // Their stand-ins are new.
   bool has_more_ = false;
   bool met_earlier_jobs_ = false;

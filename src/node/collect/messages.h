@@ -1,6 +1,7 @@
 // Collections, checks and adoption. Any node runs them.
 #pragma once
 
+#include "clients/etcd/kv.h"
 #include "clients/net/rpc.h"
 #include "node/collect/sheet.h"
 #include "stored/catalogue/series.h"
@@ -212,6 +213,7 @@ struct HollowJob {
   double share = 0;                // That is needed,
   Bytes cells;                     // and which.
   bool needs_upkeep_node = false;  // It would not pay over the site's link.
+  Revision forgotten;              // See versions.h.
 };
 
 struct ScrubJob {

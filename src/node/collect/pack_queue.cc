@@ -114,6 +114,8 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   ObjectStore& store = parts_.bucket.store;
   const Cells wanted(decode_bitmap(job.cells));
   Hollowed result{job.pack, job.version, job.size, wanted.count()};
+  result.is_outdated = co_await last_forgetting(parts_.kv) != job.forgotten;
+  if (result.is_outdated) co_return result;
   const auto allotted = co_await allot_to_hollowing(parts_.kv, job.pack, job.version);
   if (!allotted) co_return result;
   Allotment allotment = *allotted;
@@ -141,7 +143,7 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
         turn = co_await uploads_.acquire();
         co_await parts_.link.wait_for_uplink_room();
       }
-      result.is_outdated = !co_await claim_version(parts_.kv, allotment);
+      result.is_outdated = !co_await claim_version(parts_.kv, allotment, job.forgotten);
       if (result.is_outdated) co_return;
       is_sent = true;
       if (!content.empty()) {

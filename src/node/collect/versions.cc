@@ -29,6 +29,9 @@ std::string row_of(PackId pack) {
   return fmt::format("{}{}", kUsedPrefix, PackId{pack.writer, pack.serial / kSerialsInRow * kSerialsInRow});
 }
 
+// No pack has that id, so its row stays empty.
+std::string forgetting_key() { return row_of(PackId{}); }
+
 Task<uint32_t> highest_used(Kv& kv, PackId pack) {
   Versioned<UsedVersions> row = co_await load<UsedVersions>(kv, row_of(pack));
   co_return row.value.highest[pack.serial];
@@ -106,9 +109,22 @@ Chain with_size_of_its_own(const Key& key, const Allotment& allotment, const Cha
   }
 }
 
-Task<bool> claim_version(Kv& kv, Allotment& allotment) {
-  const Allotted same(allotment.pack, allotment.version);
-  const auto moved = co_await replace(kv, key_of(allotment.pack), allotment.revision, same);
+Task<Revision> last_forgetting(Kv& kv) {
+  co_return (co_await load<UsedVersions>(kv, forgetting_key())).revision;
+}
+
+// If another collection has moved it meanwhile, this one may have planned for a pack that is dead by now.
+Task<Revision> begin_forgetting(Kv& kv, Revision known) {
+  if (const auto moved = co_await replace(kv, forgetting_key(), known, UsedVersions{})) co_return *moved;
+  co_await kv.commit({.changes = {{forgetting_key(), encode(UsedVersions{})}}});
+  co_return known;
+}
+
+Task<bool> claim_version(Kv& kv, Allotment& allotment, Revision forgotten) {
+  const std::string key = key_of(allotment.pack);
+  const Bytes same = encode(Allotted(allotment.pack, allotment.version));
+  const auto moved = co_await kv.commit(
+      {.expect = {{key, allotment.revision}, {forgetting_key(), forgotten}}, .changes = {{key, same}}});
   if (moved) allotment.revision = *moved;
   co_return moved.has_value();
 }
@@ -140,6 +156,20 @@ Task<ObjectSet> load_packs_with_kept_versions(Kv& kv) {
     if (const auto pack = parse_pack_key(entry.key.substr(kKeptPrefix.size()))) packs.add(*pack);
   }
   co_return packs;
+}
+
+Task<ObjectSet> find_allotted(Kv& kv, const ObjectSet& packs) {
+  ObjectSet found = co_await load_packs_with_kept_versions(kv);
+  for (const auto& [pack, version] : co_await load_all<Allotted>(kv, std::string(kAllottedPrefix)))
+    found.add(pack);
+  const KvListing rows = co_await kv.list(std::string(kUsedPrefix));
+  for (const KvEntry& entry : rows.entries) {
+    co_await yield();
+    const auto row = decode<UsedVersions>(entry.value);
+    for (const auto& [serial, version] : row.highest) found.add({row.writer, serial});
+  }
+  found &= packs;
+  co_return found;
 }
 
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed) {

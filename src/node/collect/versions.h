@@ -4,6 +4,9 @@
 //
 // So each upload that fails takes a version. But the last is healing's alone, which may store it any number
 // of times: whichever of those uploads lands last copies from nothing, and serves every point.
+//
+// A job to hollow a pack may still wait when that is deleted, and a late upload may bring it back. So before
+// any number is forgotten, a key in etcd is moved, and a job that was planned before that claims no version.
 #pragma once
 
 #include "clients/etcd/table.h"
@@ -35,9 +38,15 @@ Task<std::optional<Allotment>> allot_to_healing(Kv& kv, PackId pack, uint32_t st
 // its own: a rebuilt pack's `object`, as it is to be sent under that allotment. Any thread may call it.
 Chain with_size_of_its_own(const Key& key, const Allotment& allotment, const Chain& object);
 
-// Call it once the content is fixed. False if a later version has been allotted, or if this one was claimed
-// before this process went back to a snapshot with its memory.
-Task<bool> claim_version(Kv& kv, Allotment& allotment);
+// The revision of that key. A collection reads it before its roots, and gives it to its jobs.
+Task<Revision> last_forgetting(Kv& kv);
+
+// Moves that key, and returns what the collection that had read `known` may now give to its jobs.
+Task<Revision> begin_forgetting(Kv& kv, Revision known);
+
+// Call it once the content is fixed. False if a later version has been allotted, if this one was claimed
+// before this process went back to a snapshot with its memory, or if `forgotten` is not the last forgetting.
+Task<bool> claim_version(Kv& kv, Allotment& allotment, Revision forgotten);
 
 // Once that version is stored, or if it was never sent.
 Task<> release_version(Kv& kv, Allotment allotment, bool is_stored);
@@ -50,7 +59,10 @@ Task<> skip_version(Kv& kv, PackId pack, uint32_t version);
 Task<> keep_earlier_versions(Kv& kv, PackId pack);
 Task<ObjectSet> load_packs_with_kept_versions(Kv& kv);
 
-// Drops the allotments of packs that are deleted for good.
+// Those of `packs` of which etcd has any of this.
+Task<ObjectSet> find_allotted(Kv& kv, const ObjectSet& packs);
+
+// Drops the allotments of packs that were found dead before begin_forgetting().
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed);
 
 }  // namespace varve
