@@ -46,3 +46,39 @@ That earlier writes on the same base are lost anyway does not excuse the later o
 
 A design that mends it: release a write from the journals only once each of its bases has been verified after that write was saved. One verdict serves all the commits before it, so a pass every few minutes would do, and a rotten base has those commits made again.
 Where the store cannot verify in place, it reads the ranges that were used. That costs requests and room in the journals, which is a price and no proof.
+
+## What that design costs
+
+We built the simplest rule that leaves nothing over: no commit is decided until each of its bases has been read since its writes were saved (`watch_every_commit`). It is `store.verify_bases`, and a quarter of the simulator's nodes have it.
+
+`-m bench.bases` fills a volume of 512 MiB, which is 134 MB in the store, and then changes 64 bytes in random pages at 0.95 MB/s. Each row is one run of 45 s, on a machine that other work overloaded.
+
+| `verify_bases` | The store verifies in place | Requests a second | MB/s up | MB/s down | MB/s that the store reads |
+| --- | --- | --- | --- | --- | --- |
+| Off | Yes | 7.7 | 0.009 | 0 | 2.9, which is one pass, and the next is in six hours |
+| On | Yes | 8.7 | 0.009 | 0.001 | 8.6 |
+| Off | No | 7.0 | 0.010 | 0.37, nearly all of it the first allowance | 0.37 |
+| On | No | 8.0 | 0.009 | 8.7 | 8.7 |
+
+We had guessed that the requests would be the price. It is the reading: random pages lean on every pack, so each commit reads the whole database, 900 times what it uploads. Downloaded at the default prices, that is about 2,000 a month for a volume whose storage costs under 0.01. It grows with the data: a database of 10 GB in the store would need 670 MB/s.
+
+The reader's design spreads one pass over more writes, by holding them in the journals. That has a floor. Let W be the stored size of the bases in use, and H the bytes of writes that a journal can hold back. A design that loses no such write must read each base after the write, and keep the write until then. So it reads W for each H that hosts write. These figures are worked out, for W = 10 GB and 10 MB/s of writes, which upload about 0.4 MB/s:
+
+| A pass | MB/s read | If downloaded, a month |
+| --- | --- | --- |
+| For each commit | 670 | 156,000 |
+| Every five minutes, as the reader proposed | 33 | 7,800 |
+| For each half of the default journal, which halves the outage that it can bear | 2.9 | 680 |
+| Every six hours, as now | 0.46, or at most 0.016 by downloading | 4 |
+
+Amazon may refuse to copy a range of an object of up to 5 MiB, so downloading is no rare case.
+
+| Other option | Why not |
+| --- | --- |
+| Hold the release, and store the leaning packs again if a base is rotten | The floor above. A database leans on each pack in each commit, so one rotten pack has the whole hold uploaded again. And those moments still need the other pages of the rotten frame, so they stay spoiled |
+| Lean only on bases that are worth a verdict | A page saves about 3 KB, and a verdict costs as much as storing 235 KB for a month. Databases would lose their deltas |
+| Verify afresh only in commits that have few bases | It narrows the row again, at two more requests for each base |
+
+So the rule is off by default, and the row stays. No design closes it without reading, or downloading, several times what the cluster uploads.
+
+`RottenBase.SpoilsNoLaterWriteIfEveryCommitVerifiesItsBases` is the known issue's test with the rule on, for a rotten base and a deleted one, on both kinds of store.

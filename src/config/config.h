@@ -33,6 +33,11 @@ struct StoreConfig {
   // garbage. Off, since it needs a machine near the store. Set it if downloads cost money, or the link is
   // full. See journal/upkeep.md.
   Address upkeep_node;
+  // No commit leans on a pack that has not been read since its writes were saved, so rot never spoils later
+  // writes. Off, since a database leans on most of its packs in every commit, and the store must read them
+  // all. Set it if the store rots, and its reads cost nothing. See
+  // journal/bugs/new-writes-lean-on-a-rotten-base.md.
+  bool verify_bases = false;
 };
 
 constexpr uint16_t kNodePort = 7400;  // HTTPS is on the next.

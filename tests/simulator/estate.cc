@@ -93,6 +93,7 @@ Task<> NodeMachine::live() {
   if (world().chance(0.3)) parts.collect.prices = {.writes = 0, .reads = 0};
   parts.ship.span_segments = 2 + world().below(4);
   parts.ship.block_entries = 4 + world().below(30);
+  parts.ship.verifies_every_base = world().chance(0.25);
   try {
     const auto node = co_await Node::start(parts);
     co_await node->wait_until_removed();

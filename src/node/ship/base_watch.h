@@ -1,9 +1,7 @@
-// New writes copy from the reducer's cache, which says nothing of what the store now holds. So a base is
-// verified when a commit first leans on it, and again every few hours for as long as commits do.
+// New writes copy from the reducer's cache, which says nothing of what the store now holds. So the bases of
+// commits are verified there, and a damaged one is condemned, which has its commit made again without it.
 #pragma once
 
-#include "base/runtime/scope.h"
-#include "base/util/token_bucket.h"
 #include "node/catalogue/condemned.h"
 #include "stored/format/bucket.h"
 
@@ -14,28 +12,27 @@ using OnRottenBase = std::function<void(const std::string& group, PackId pack)>;
 
 class BaseWatch {
  public:
-  // The bucket's reads may throw kNoSpace. Where the store cannot verify in place, only a few are downloaded.
-  BaseWatch(Bucket bucket, Condemned& condemned, OnRottenBase on_rotten);
+  struct Commit {
+    std::string group;
+    std::set<PackId> bases;    // They are stored.
+    Instant saved;             // All its writes were, by then.
+    bool is_starving = false;  // Its group's leaders may not last long enough to wait.
+  };
 
-  // Begins on some of those that are due. They must be stored. A damaged one is condemned.
-  void begin(const std::string& group, const std::set<PackId>& bases);
+  virtual ~BaseWatch() = default;
 
-  // Until those that have begun have a verdict, or have taken too long.
-  Task<> wait_for(const std::set<PackId>& bases);
+  // A commit is about to lean on these, which are stored.
+  virtual void begin(const std::string& /*group*/, const std::set<PackId>& /*bases*/) {}
 
- private:
-  Task<> verify(std::string group, std::vector<PackId> packs);
-  Task<> download(const std::string& group, PackId pack);
-
-  Bucket bucket_;
-  Condemned& condemned_;
-  OnRottenBase on_rotten_;
-  std::map<PackId, Instant> due_;
-  std::map<PackId, Instant> awaited_until_;  // Those that have begun.
-  TokenBucket downloads_;
-  Semaphore downloading_{1};
-  Signal changed_;
-  Scope tasks_;
+  // Call it before the commit is decided.
+  virtual Task<> wait_for(Commit commit) = 0;
 };
+
+// Verifies a base when a commit first leans on it, and again every few hours for as long as commits do. Where
+// the store cannot verify in place, only a few are downloaded. The bucket's reads may throw kNoSpace.
+std::unique_ptr<BaseWatch> watch_now_and_then(Bucket bucket, Condemned& condemned, OnRottenBase on_rotten);
+
+// A commit waits until each of its bases has been read since its writes were saved. It throws if that fails.
+std::unique_ptr<BaseWatch> watch_every_commit(Bucket bucket, Condemned& condemned, OnRottenBase on_rotten);
 
 }  // namespace varve

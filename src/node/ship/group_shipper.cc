@@ -296,8 +296,9 @@ void GroupShipper::watch_bases(const Windows& windows) {
 }
 
 Task<> GroupShipper::commit(Draft draft) {
+  co_await shared_.bases.wait_for(
+      {log_->group().name, draft.referents.bases, draft.windows.back()->taken, is_starving_});
   if (!is_starving_) {
-    co_await shared_.bases.wait_for(draft.referents.bases);
     for (const auto& window : draft.windows) co_await shared_.spot_check.examine(window);
   }
   if (now() > draft.is_examined_until)

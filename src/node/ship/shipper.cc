@@ -58,7 +58,7 @@ class NodeShipper : public Shipper, Sender {
                   .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server},
                   .uplink_is_full = [this] { return batcher_.fills_uplink(); },
                   .is_behind = [this] { return batcher_.is_behind(); }}),
-        bases_({parts_.link.store(Purpose::kOptional), parts_.bucket.key}, condemned_, parts_.on_rotten_base),
+        bases_(make_base_watch()),
         spot_check_({parts_.link.store(Purpose::kOptional), parts_.bucket.key}, condemned_, reducer_),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
@@ -67,7 +67,7 @@ class NodeShipper : public Shipper, Sender {
             parts_.directory,
             uploader_,
             reducer_,
-            bases_,
+            *bases_,
             spot_check_,
             {.span_segments = parts_.options.span_segments, .block_entries = parts_.options.block_entries},
             parts_.load_spoiled},
@@ -100,6 +100,13 @@ class NodeShipper : public Shipper, Sender {
   bool waits_for_uplink() const override { return uploader_.is_full() && batcher_.is_behind(); }
   UplinkNeed uplink_need() const override { return batcher_.need(); }
   void on_grant() override { shared_.wake_batcher.notify(); }
+
+  std::unique_ptr<BaseWatch> make_base_watch() {
+    const bool is_strict = parts_.options.verifies_every_base;
+    const Bucket bucket{parts_.link.store(is_strict ? Purpose::kRoutine : Purpose::kOptional),
+                        parts_.bucket.key};
+    return (is_strict ? watch_every_commit : watch_now_and_then)(bucket, condemned_, parts_.on_rotten_base);
+  }
 
   std::shared_ptr<GroupShipper> shipper_of(const std::shared_ptr<GroupLog>& log) {
     auto& group = groups_[log->group().id];
@@ -248,7 +255,7 @@ class NodeShipper : public Shipper, Sender {
   ObjectIds ids_;
   Uploader uploader_;
   Reducer reducer_;
-  BaseWatch bases_;
+  std::unique_ptr<BaseWatch> bases_;
   SpotCheck spot_check_;
   Bookmarks bookmarks_;
   GroupShipper::Shared shared_;

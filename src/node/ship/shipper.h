@@ -24,6 +24,7 @@ struct ShipOptions {
   uint64_t journal_size = UINT64_MAX;  // A batch is at most a small share of it.
   size_t span_segments = 48;           // These two are TimelineBudget'.
   size_t block_entries = 1024;
+  bool verifies_every_base = false;  // As StoreConfig::verify_bases.
 };
 
 // The stretches of a group's history that are known to be damaged, for thinning to keep whole points instead.

@@ -18,8 +18,9 @@ struct Shipment {
 struct Window {
   GroupId group;
   Position after;
-  GroupState state;  // After its last record.
-  Timestamp since;   // No change in it is older.
+  GroupState state;       // After its last record.
+  Timestamp since;        // No change in it is older.
+  Instant taken = now();  // All its records were saved by then.
   std::optional<Timestamp> first_change;
   std::optional<Timestamp> last_change;
   uint64_t write_bytes = 0;

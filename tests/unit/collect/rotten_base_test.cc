@@ -45,11 +45,12 @@ TEST(RottenBase, IsFoundOnceItsVerdictIsSixHoursOld) {
     const PackId pack{co_await condemned.enrol(key), 1};
     store.objects()[pack_key(pack)] = pack_of(key, pack, noise(kKiB, 1));
     co_await condemned.refresh();
-    BaseWatch watch({*client, key}, condemned, {});
+    const auto watch = watch_now_and_then({*client, key}, condemned, {});
     const std::set bases{pack};
     const auto is_refused = [&]() -> Task<bool> {
-      watch.begin("g", bases);
-      co_await watch.wait_for(bases);
+      watch->begin("g", bases);
+      const BaseWatch::Commit commit{"g", bases, now()};
+      co_await watch->wait_for(commit);
       co_await condemned.refresh();
       co_return condemned.objects().contains(pack);
     };
@@ -70,6 +71,26 @@ TEST(RottenBase, ASoundOneIsDownloadedOnceAtMost) {
       for (int round = 0; round < 4; ++round) co_await write_delta(site);
       EXPECT_EQ((store.counters().downloaded_bytes - before) / kVolumeSize, verifies_in_place ? 0 : 1);
     });
+  }
+}
+
+TEST(RottenBase, SpoilsNoLaterWriteIfEveryCommitVerifiesItsBases) {
+  for (const bool verifies_in_place : {false, true}) {
+    for (const bool is_deleted : {false, true}) {
+      simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+        store.faults().verifies_in_place = verifies_in_place;
+        site.verifies_every_base = true;
+        co_await site.restart_each();
+        co_await site.create("g");
+        const std::string base = (co_await added_by(site.fill("g", 1), store, "packs/")).begin()->first;
+        co_await write_delta(site);
+        EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 3 / 2);
+        store.damage(base, 100 * kKiB);
+        if (is_deleted) store.objects().erase(base);
+        store.faults().list_delay = 30s;  // So healing cannot end first.
+        co_await site.expect_exact(co_await write_delta(site));
+      });
+    }
   }
 }
 

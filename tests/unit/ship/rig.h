@@ -179,6 +179,7 @@ class Site {
   std::function<Timestamp()> store_clock;  // The same.
   uint64_t uplink = 0;                     // The same. Only collections go by it.
   uint64_t upload_cache = 0;               // The same.
+  bool verifies_every_base = false;        // The same.
   bool takes_last_look = true;
   Prices prices = kFreeStore;  // The same.
   Address upkeep_node;         // The same.
@@ -199,26 +200,29 @@ class Site {
     HookedStore bucket((machine.other_store != nullptr ? *machine.other_store : store_).attach(name), name,
                        hook);
     bucket.clock = store_clock;
-    const auto node = co_await Node::start(
-        {.self = {name, name + ":1"},
-         .network = *links,
-         .kv = etcd,
-         .bucket = {bucket, key},
-         .journal_disk = machine.journal,
-         .index_disk = machine.index,
-         .journal_size = journal_size_,
-         .index_memory = kMiB,
-         .upload_cache = upload_cache,
-         .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
-         .collect = {.uplink = uplink,
-                     .takes_last_look = takes_last_look,
-                     .automatic = collects_by_itself_,
-                     .mark_memory = kMiB,
-                     .read_memory = 8 * kMiB,
-                     .rebuild_memory = rebuild_memory,
-                     .prices = prices,
-                     .upkeep_node = upkeep_node},
-         .trend_period = trend_period_});
+    const auto node = co_await Node::start({.self = {name, name + ":1"},
+                                            .network = *links,
+                                            .kv = etcd,
+                                            .bucket = {bucket, key},
+                                            .journal_disk = machine.journal,
+                                            .index_disk = machine.index,
+                                            .journal_size = journal_size_,
+                                            .index_memory = kMiB,
+                                            .upload_cache = upload_cache,
+                                            .ship = {.cache_size = 8 * kMiB,
+                                                     .effort = 3,
+                                                     .span_segments = 3,
+                                                     .block_entries = 16,
+                                                     .verifies_every_base = verifies_every_base},
+                                            .collect = {.uplink = uplink,
+                                                        .takes_last_look = takes_last_look,
+                                                        .automatic = collects_by_itself_,
+                                                        .mark_memory = kMiB,
+                                                        .read_memory = 8 * kMiB,
+                                                        .rebuild_memory = rebuild_memory,
+                                                        .prices = prices,
+                                                        .upkeep_node = upkeep_node},
+                                            .trend_period = trend_period_});
     machine.node = node.get();
     co_await node->wait_until_removed();
   }
