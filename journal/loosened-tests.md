@@ -775,3 +775,12 @@ A model reader who wrote none of them read the entries that were left, and each 
 | `8ce32d6c`, `0db4870f`, `16ab6492`, `e5f4c9ab`, `e29099c4`, `e66acac5`, `a4b516b7` | Stricter, or only additions | |
 
 Afterwards two rows of the second checker's self-test still expected a node's kill to excuse a refused time. They now demand that it is reported, and a new row excuses a clock's step. That is stricter; nobody else has read it.
+
+## Signatures, locks and late deletions
+
+| Change | Why | Checked by a model reader |
+| --- | --- | --- |
+| `KnownIssue.ALateDeletionHitsAPackThatAMirrorHasCopiedAgain` is replaced by `Mirror.ALateDeletionMissesItHoweverShortTheDelay` | The old one repeated the deletion after the new copy however long the mirror had waited, so also after its signature had expired, and would fail with the default delay too. The new one repeats it at the last moment that the signature allows | Not yet checked |
+| `KnownIssue.BackdatedMarkersDefeatAsOf` is replaced by `HiddenHistory.WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast` | Its thief now lacks the signing key. It forges more, and the past is also put back | Not yet checked |
+| `WhatListingsLeaveOutIsLockedByNameAndFailsThePass` ends with objects that are gone, and not hidden | A hidden one is now uncovered, and fails the pass even if it may be gone. A new test has that | Not yet checked |
+| `test_temporary_keys_stay_out_of_the_kit` also expects `signing_key` | The kit has that setting now | Not yet checked |

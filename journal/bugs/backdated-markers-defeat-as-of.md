@@ -1,6 +1,6 @@
 # Backdated delete markers defeated `--as-of`
 
-Found by a model, by reading its own [fix](backdated-versions-defeat-as-of.md). **State:** fixed in part.
+Found by a model, by reading its own [fix](backdated-versions-defeat-as-of.md). **State:** fixed. The last two sections have what the others left open.
 
 ## How it showed
 
@@ -25,9 +25,9 @@ A marker's word is no longer taken. A reader that asks for a hidden key gets the
 
 `HiddenHistory.BackdatedMarkersHideNothingThatThePastNeeds` and `WhatAnAdoptionOfThePastGaveUpStaysHiddenAndRaisesNoAlarm`, on a bucket in memory. A hidden version that is asked for is downloaded once more, and that includes the fuller version of a pack that was hollowed within the last period.
 
-## What is left
+## What was left
 
-Whoever also has the encryption key, on a store that lets them choose dates, can write a catalogue that no reader can tell from Varve's. A node has every secret that a signature could rest on, and such a store attests no order. `KnownIssue.BackdatedMarkersDefeatAsOf` shows it.
+Whoever also has the encryption key, on a store that lets them choose dates, can write a catalogue that no reader can tell from Varve's. A node has every secret that a signature could rest on, and such a store attests no order.
 
 An object that is both unlisted and hidden cannot be locked, since nothing gives its version's id. The pass then fails, and says what to delete.
 
@@ -48,3 +48,33 @@ If catalogues were signed with a key that only nodes have, such a thief could on
 
 **An object that is unlisted and hidden.** The row says that it cannot be locked, and locking is done by the living cluster, not by the reader after an attack. That cluster got each version's id when it stored it. It could keep those, and renew the locks by id.
 The version would then still be there when someone deletes the stray object, and the store lists it again.
+
+## A key that operators never get
+
+A thief with the encryption key can forge a pack or a timeline object as well as a catalogue, so everything has to be signed.
+
+| Option | |
+| --- | --- |
+| Sign catalogues with a node's private key | It leaves packs open, since catalogues name them by id and pieces have no cryptographic sums. And the kit has nothing by which to trust a node |
+| Give operators keys for single objects | Such a key forges its object |
+| A signature inside each object | A change of every format, and of every reader |
+| **A second secret, `store.signing_key`, in the nodes' configs and the kit. Each upload has a code under it in its metadata** | Built, in `clients/s3/object_signature.cc`. No stored format changes, and the SHA-256 of each upload was computed already |
+
+The code covers the object's key, its SHA-256, and the last date that the store had told its writer. That date also stops a thief who stores a true, later catalogue again under an earlier date, which needed no key at all. It is allowed a minute of error.
+
+`--as-of` takes only signed versions, and `adopt --as-of` hides the others. A signature can be copied to other content, so a version is downloaded and compared if its key has another version, or a longer key begins with it, as a hollowed pack's does. Otherwise only the metadata is read: under a lock, the true object would still be beside a forged one.
+So each upload has 170 bytes more of headers, and a reader of the past makes one more request for each object. Without a lock a thief can delete the true version, and then put other bytes under its signature.
+
+A bucket is signed from its first object or not at all, since a reader that took some unsigned objects would take a thief's too. An earlier release's bucket has a kit without the key. That kit is just the encryption key and the store's keys, so whoever has those has the kit, which is the limit above. Such a cluster gets a key by moving to a mirror that has one.
+
+Our first version sent an empty signature when it put an unsigned stamp back, which MinIO refused. We also first drew the key only in `cluster create`, so the lab's clusters had none, and the new system test failed for that.
+
+`HiddenHistory.WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast` fails without the check. `S3QuirksTest.ASignatureHoldsOnlyForItsKeyItsContentAndItsTime` has the code, and `test_what_was_stored_without_the_signing_key_is_in_no_past_whatever_its_date` has the real programs on MinIO.
+
+## Unlisted and hidden
+
+No id need be kept for this. A read of a hidden key gives the marker's id, and no lock keeps a marker. So a pass deletes the markers on a needed key that no listing shows, and locks what it then finds. It hides a pack's lower version again, since that may have been replaced for its damage. It leaves the marker on a catalogue's copy, which says that there is a later catalogue.
+
+We tried eleven kinds of listing on MinIO, with exact prefixes, delimiters and markers. None shows a key beside the stray object. So an object that is unlisted and *written over* [still loses its lock](unlisted-object-that-is-written-over-loses-its-lock.md).
+
+`LockTest.WhatIsBothUnlistedAndHiddenStaysLocked` fails without it, and `test_a_pack_that_is_both_unlisted_and_hidden_keeps_its_lock` runs it on MinIO.

@@ -1,6 +1,6 @@
 # A mirror neither scrubbed nor locked
 
-Found by a model tester, in the manual, which admitted it. **State:** fixed in part.
+Found by a model tester, in the manual, which admitted it. **State:** fixed.
 
 ## How it showed
 
@@ -46,13 +46,26 @@ A deletion that landed very late could hit an object that had come to be needed,
 | Delete on a condition | The copy has the same ETag |
 | **Wait until the request's signature has expired** | Built, in `node/mirror/quarantine.cc`, around every call to the mirror's bucket |
 
-The keys go into the mirror's note before they are deleted. For 40 minutes an upload of one waits, and so does a read that still finds it. That is 15 minutes of a signature's life, 15 by which our clock may lead the store's, and the retries. A `--delete-after` below 40 minutes shortens the wait to itself.
+The keys go into the mirror's note before they are deleted. For 40 minutes an upload of one waits, and so does a read that still finds it. That is 15 minutes of a signature's life, 15 by which our clock may lead the store's, and the retries.
 
 This rests on the store: one that carries out a deletion after its signature has expired is destroying an object unasked. The next audit then copies it again, as after any such loss.
 
 `Mirror.ALateDeletionMissesAnObjectThatIsNeededAgain` repeats each deletion after 30 minutes, across a restart. The cost is one note for each 1,000 deletions, and a rare lag of up to 40 minutes.
 
-## What is left
+## A short delay
 
-A model reader saw that the wait before a deleted key is used again ends with `--delete-after`. So with under 30 minutes, a late deletion still hits a pack that was copied again. The default is three days.
-Always waiting 40 minutes would close it, but would hold a group of such a mirror that long. A new key for the new copy would close it with no wait, and needs a change of format.
+At first the wait ended with `--delete-after`. A model reader saw that with under 30 minutes, a late deletion still hit a pack that was copied again.
+
+| Option | |
+| --- | --- |
+| Always wait 40 minutes | Two lines. But a mirror with a delay of seconds would hold a group that long, also after a kill between its note and its deletion |
+| A new key for the new copy | Every reader, the collector and the pass over locks would look for more keys, for the sake of short delays alone |
+| Wait only after a deletion that got no answer | A proxy may deliver an answered one again |
+| **Keep the one rule, that a key waits until its deletion has expired, and make the deletion expire sooner** | Built |
+
+A signature is good for 15 minutes after its date. So such a mirror dates its deletions almost 15 minutes ago, by the store's clock. They get two thirds of the wait to arrive, and the rest to be carried out. The wait is `--delete-after`, and at least 15 s.
+If the store gives no date, or refuses so old a signature, the deletion is signed as usual, and the wait is 40 minutes.
+
+The note's date is now set back to match, and only moves on. That also mends a run with a short delay after one with a long delay, which forgot the earlier run's deletions. It costs no request. A batch that takes longer than its life fails the audit, and the next goes on.
+
+`Mirror.ALateDeletionMissesItHoweverShortTheDelay` repeats each deletion at its last moment, on both kinds of store. It fails with the old wait. `S3QuirksTest.ADeletionWithADeadlineIsSignedToExpireThen` has the requests. The system tests of the mirror delete in this way, on the lab's store and on MinIO.

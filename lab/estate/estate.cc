@@ -68,6 +68,8 @@ void Estate::create(const EstateOptions& options) {
   }
 
   for (const char* name : {"config", "data", "logs", "run"}) fs::create_directories(path(name));
+  if (!layout.store.encryption_key && !layout.store.s3.signing_key)
+    layout.store.s3.signing_key = random_key();
   const Config cluster = create_cluster(layout);
   save_config(path("cluster.toml"), cluster, "The lab's cluster file.");
   save_config(path("admin.toml"), enrol(cluster, {Role::kAdmin, "admin"}), "The lab's administrator.");

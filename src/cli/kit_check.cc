@@ -53,6 +53,12 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
     throw Error(ErrorCode::kFailed, "{} lacks store.url or store.encryption_key", file.string());
   if (own.encryption_key && own.encryption_key != kit.encryption_key)
     throw Error(ErrorCode::kFailed, "{} has another encryption key than this config", file.string());
+  if (own.encryption_key && own.s3.url == kit.s3.url && kit.s3.signing_key &&
+      own.s3.signing_key != kit.s3.signing_key) {
+    throw Error(ErrorCode::kFailed,
+                "this config lacks the store.signing_key of {}, so `--as-of` passes over what it stores",
+                file.string());
+  }
   if (kit.s3.access_key.empty() || !kit.s3.session_token.empty()) {
     const bool has_keys = !kit.s3.access_key.empty() || kit.s3.takes_keys_from_process();
     doctor.note(

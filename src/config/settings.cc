@@ -183,6 +183,10 @@ const std::vector<Setting>& all_settings() {
       setting<LockPeriod, kStore, kS3, &S3Options::lock>(
           "store.lock", "The period of Object Lock, if not the bucket's default"),
       setting<SecretKey, kStore, &StoreConfig::encryption_key>("store.encryption_key", "Encrypts the bucket"),
+      setting<SecretKey, kStore, kS3, &S3Options::signing_key>("store.signing_key",
+                                                               "Signs what is stored, for --as-of"),
+      setting<Switch, kStore, &StoreConfig::verify_bases>("store.verify_bases",
+                                                          "Verify what each commit copies from"),
       setting<Rate, kStore, &StoreConfig::uplink>("store.uplink", "The whole cluster's cap on uploads"),
       setting<Rate, kStore, &StoreConfig::background_reads>("store.background_reads",
                                                             "The whole cluster's cap on reads for upkeep"),

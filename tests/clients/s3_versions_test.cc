@@ -138,6 +138,45 @@ TEST_F(S3QuirksTest, AWrongClockLocksNothingForYears) {
   });
 }
 
+TEST_F(S3QuirksTest, ASignatureHoldsOnlyForItsKeyItsContentAndItsTime) {
+  options_.signing_key.emplace().fill(7);
+  run([&](S3Store& store) -> Task<> {
+    const Timestamp date = parse_time("2030-01-01T00:00:00Z");
+    script({answer(200, "", {{"Date", "Tue, 01 Jan 2030 00:00:00 GMT"}})});
+    for (int round = 0; round < 2; ++round) co_await store.put("k", {Bytes(std::string("ours"))}, kData);
+    const std::string header = "x-amz-meta-varve-signature";
+    const std::string signature = requests().at(1).get_header_value(header);
+    const auto holds = [&](std::string key, std::string content, std::string shown, Timestamp time) {
+      script({answer(200, content, {{header, shown}})});
+      return store.is_signed({key, "v"}, time, true);
+    };
+    EXPECT_TRUE(co_await holds("k", "ours", signature, date));
+    EXPECT_FALSE(co_await holds("k2", "ours", signature, date));
+    EXPECT_FALSE(co_await holds("k", "mine", signature, date));
+    EXPECT_FALSE(co_await holds("k", "ours", signature, date - 2min));
+    EXPECT_FALSE(co_await holds("k", "ours", "", date));
+    EXPECT_FALSE(co_await holds("k", "ours", "0000" + signature.substr(4), date));
+  });
+}
+
+TEST_F(S3QuirksTest, ADeletionWithADeadlineIsSignedToExpireThen) {
+  run([&](S3Store& store) -> Task<> {
+    const Timestamp deadline = parse_time("2030-01-01T00:15:00Z");
+    const auto skewed = [](std::string time) {
+      return error(403, "RequestTimeTooSkewed", {{"Date", "Tue, 01 Jan 2030 " + time + " GMT"}});
+    };
+    const std::vector<std::string> keys = {"k"};
+    script({error(503, "SlowDown"), answer(200, "<DeleteResult/>")});
+    EXPECT_TRUE(co_await store.remove_before(keys, deadline));
+    EXPECT_EQ(requests().at(1).get_header_value("x-amz-date"), "20300101T000000Z");
+    script({skewed("00:14:50")});
+    EXPECT_FALSE(co_await store.remove_before(keys, deadline));
+    script({skewed("00:15:01")});
+    EXPECT_EQ(co_await failure_of(store.remove_before(keys, deadline)), ErrorCode::kUnavailable);
+    EXPECT_EQ(requests().size(), 1);
+  });
+}
+
 TEST_F(S3QuirksTest, ReadsEveryPageOfVersions) {
   run([&](S3Store& store) -> Task<> {
     script({answer(200, kOnlyHidden),

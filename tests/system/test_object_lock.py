@@ -1,6 +1,7 @@
 """History on MinIO with Object Lock, against someone who has the nodes' own keys."""
 
 import os
+import re
 import time
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
@@ -97,6 +98,49 @@ def test_history_outlives_a_thief_past_the_first_lock_and_is_adopted(locking_min
     for point in (first, last, after):
         new.assert_exact(point, from_store=True)
     new.varve("check", "--read-data")
+
+
+def test_what_was_stored_without_the_signing_key_is_in_no_past_whatever_its_date(locking_minio, make_lab):
+    old = make_lab(store=locking_minio["store"], env=locking_minio["env"] | {"VARVE_STORE_LOCK": "1d"})
+    old.create_group("g")
+    host = old.protect("g/v", size=MiB)
+    old.load(host, bytes="1MB").wait()
+    last = old.bookmark("g", "last")
+    old.wait("g", "shipped")
+    image = old.primary("g/v").read_bytes()
+    host.kill()
+    old.kill(*old.names("node"), *old.names("etcd"))
+
+    stolen = old.dir / "stolen.toml"
+    stolen.write_text(re.sub(r"(?m)^signing_key.*$", "", old.kit.read_text()))
+    forger = make_lab(kit=stolen)
+    forger.varve("adopt", "--yes", "--fence")
+    forger.varve("group", "delete", "g", "--yes")
+    forger.varve("gc")
+    forger.kill(*forger.names("node"), *forger.names("etcd"))
+    as_of = format_time(time.time_ns())  # As if all that had been dated before the attack.
+
+    assert not old.json("group", "list", "--from-store", stolen, "--as-of", as_of)
+    assert (old.restore("g@latest", from_store=True, as_of=as_of) / "v.img").read_bytes() == image
+    new = make_lab(kit=old.kit)
+    new.records = old.records
+    new.varve("adopt", "--yes", "--as-of", as_of)
+    new.assert_exact(last)
+    new.assert_exact(last, from_store=True, as_of=format_time(time.time_ns()))
+
+
+def test_a_pack_that_is_both_unlisted_and_hidden_keeps_its_lock(locking_minio, make_lab, bucket_of):
+    lab = make_lab(store=locking_minio["store"], env=locking_minio["env"] | {"VARVE_STORE_LOCK": "24s"})
+    bucket = bucket_of(lab)
+    lab.create_group("g")
+    lab.load(lab.protect("g/v", size=MiB), bytes="1MB").wait()
+    lab.wait("g", "shipped")
+    pack = max(versions(bucket, "packs/"))
+    bucket.put_object(Key="packs", Body=b"")
+    bucket.Object(pack[0]).delete()
+    assert not versions(bucket, "packs/")
+    wanted = locked_until(bucket, *pack) + timedelta(seconds=10)
+    wait_until(lambda: locked_until(bucket, *pack) > wanted, "its lock to be renewed", timeout=120, pause=1)
 
 
 @pytest.mark.parametrize("mode", ["COMPLIANCE", "GOVERNANCE"])

@@ -90,7 +90,7 @@ def test_temporary_keys_stay_out_of_the_kit(shared_lab, tmp_path):
     )
     assert "temporary" in made.stderr
     kit = tmp_path / "site" / "recovery-kit.toml"
-    assert set(tomllib.loads(kit.read_text())["store"]) == {"url", "encryption_key"}
+    assert set(tomllib.loads(kit.read_text())["store"]) == {"url", "encryption_key", "signing_key"}
     assert "short-lived" in (tmp_path / "site" / "nodes" / "node1" / "node.toml").read_text()
     assert kit_findings(lab, "--kit", kit, expect=1) == ["problem"]
     (beside := kit.with_name("daily.toml")).write_text(lab.admin_config.read_text())

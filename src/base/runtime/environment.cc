@@ -13,7 +13,7 @@ constexpr auto kPrivate = std::to_array<std::string_view>(
     {"NOTIFY_SOCKET", "MAINPID", "WATCHDOG_PID", "WATCHDOG_USEC", "LISTEN_PID", "LISTEN_FD", "INVOCATION_ID",
      "SYSTEMD_EXEC_PID", "STATE_DIRECTORY", "RUNTIME_DIRECTORY", "MEMORY_PRESSURE_", "VARVE_STORE_ACCESS_KEY",
      "VARVE_STORE_SECRET_KEY", "VARVE_STORE_SESSION_TOKEN", "VARVE_STORE_ENCRYPTION_KEY",
-     "VARVE_AUTHORITY_"});
+     "VARVE_STORE_SIGNING_KEY", "VARVE_AUTHORITY_"});
 
 std::vector<std::string> entries_of(const Environment& variables) {
   std::vector<std::string> entries;

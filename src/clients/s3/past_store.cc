@@ -19,12 +19,15 @@ bool is_candidate(const ObjectVersion& version, Timestamp time) {
 
 Task<KeyHistory> history_of(VersionedStore& store, std::string key, Urgency urgency) {
   KeyHistory found{key};
+  size_t keys = 0;
   co_await store.list_versions(key, urgency, [&](std::vector<KeyHistory> histories) -> Task<> {
+    keys += histories.size();
     for (KeyHistory& history : histories) {
       if (history.key == key) found = std::move(history);
     }
     co_return;
   });
+  found.is_alone = keys == 1;
   co_return found;
 }
 
@@ -36,8 +39,10 @@ Task<const ObjectVersion*> find_authentic(VersionedStore& store, const KeyHistor
     const auto content = co_await store.read({history.key, version.id}, {}, Urgency::kData);
     if (!content) continue;
     const Authenticity verdict = co_await authenticate(history.key, *content);
+    if (verdict == Authenticity::kForged || !co_await store.is_signed({history.key, version.id}, time, true))
+      continue;
     if (verdict == Authenticity::kOurs) co_return &version;
-    if (verdict == Authenticity::kOursButMayBePartial) fullest = &version;
+    fullest = &version;
   }
   co_return fullest;
 }
@@ -47,9 +52,15 @@ Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistor
   const ObjectVersion* by_date = history.at(time);
   const auto candidates =
       std::ranges::count_if(history.versions, [&](const auto& each) { return is_candidate(each, time); });
-  if (by_date == nullptr || !authenticate || candidates == 1) co_return by_date;
-  const ObjectVersion* authentic = co_await find_authentic(store, history, time, authenticate);
-  co_return authentic != nullptr ? authentic : by_date;
+  if (by_date == nullptr || !authenticate) co_return by_date;
+  if (candidates > 1) {
+    if (const auto* authentic = co_await find_authentic(store, history, time, authenticate))
+      co_return authentic;
+  }
+  // A signature can be copied to other content. But a lock keeps the object that it is of, or a later form of
+  // that, so one that has nothing beside it need not be downloaded.
+  const bool has_rival = history.versions.size() > 1 || !history.is_alone;
+  co_return co_await store.is_signed({history.key, by_date->id}, time, has_rival) ? by_date : nullptr;
 }
 
 Task<const ObjectVersion*> PastStore::choose(const KeyHistory& history) {
@@ -63,7 +74,7 @@ Task<std::optional<Bytes>> PastStore::read(std::string key, ObjectPart part, Urg
   } else {
     KeyHistory found = co_await history_of(store_, key, urgency);
     if (found.versions.empty()) {
-      if (const auto shown = co_await store_.find_unlisted(key)) found.versions = {*shown};
+      if (const auto shown = co_await store_.find_unlisted(key)) found = {key, {*shown}};
     }
     const ObjectVersion* version = co_await choose(found);
     if (version == nullptr) co_return std::nullopt;

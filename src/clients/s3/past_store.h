@@ -19,7 +19,8 @@ Task<const ObjectVersion*> find_authentic(VersionedStore& store, const KeyHistor
                                           const Authenticator& authenticate);
 
 // As KeyHistory::at(). But a writer can choose a version's date on some stores, so where several are that
-// old, it reads them, and prefers one that authenticates.
+// old, it reads them, and prefers one that authenticates. With `authenticate`, neither gives one that is not
+// signed.
 Task<const ObjectVersion*> choose_version(VersionedStore& store, const KeyHistory& history, Timestamp time,
                                           const Authenticator& authenticate);
 

@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "clients/s3/object_refused.h"
+#include "clients/s3/object_signature.h"
 #include "clients/s3/signature.h"
 
 namespace varve {
@@ -16,6 +17,7 @@ namespace {
 constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
+constexpr Duration kSignatureLasts = 15min;
 
 struct S3Problem {
   std::string code;
@@ -159,7 +161,7 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
   request.headers["host"] = host_;
   if (!keys.session_token.empty()) request.headers["x-amz-security-token"] = keys.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.
-  const Timestamp signed_at = time();
+  const Timestamp signed_at = call.deadline ? *call.deadline - kSignatureLasts : time();
   if (call.is_new_version && options_.lock > 0s) {
     request.headers["x-amz-object-lock-mode"] = lock_mode(false);
     request.headers["x-amz-object-lock-retain-until-date"] = lock_date(signed_at + options_.lock);
@@ -226,6 +228,8 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
   if (const time_t date = curl_getdate(response.header("date").c_str(), nullptr);
       date > 0 && problem.code == "RequestTimeTooSkewed") {
     clock_error_ = std::chrono::system_clock::from_time_t(date) - runtime().wall_time();
+    if (call.deadline && time() + 2s < *call.deadline)
+      throw Error(ErrorCode::kFailed, "{}: the store takes no signature that is almost 15 minutes old", what);
   }
   ErrorCode kind = classify_s3_error(response.status, problem.code);
   if (response.status == 417) {
@@ -262,6 +266,11 @@ Task<> S3Store::Session::call(S3Call call) {
   if (call.is_new_version && call.answer == S3Call::Answer::kStored) {
     const UploadDigests digests = co_await upload_digests_of(call.body, notes_md5_);
     call.headers["x-amz-content-sha256"] = digests.sha256;
+    if (options_.signing_key) {
+      const Timestamp date = last_date_.value_or(StoreDate{}).time;
+      call.headers[kSignatureHeader] =
+          sign_object(*options_.signing_key, call.key.substr(prefix_.size()), {date, digests.sha256});
+    }
     call.headers[kDigestHeader] =
         fmt::format("{}:{}:{}:{}", digests.front_sha256, digests.front_md5, digests.last_byte,
                     uri_encode(call.key.substr(prefix_.size()), "/"));
@@ -289,6 +298,8 @@ Task<> S3Store::Session::call(S3Call call) {
       if (error.code() != ErrorCode::kUnavailable) throw;
       failure = std::current_exception();
     }
+    if (call.deadline && problem_in(response.body).code == "RequestTimeTooSkewed")
+      std::rethrow_exception(failure);
     if (now() - began > options_.stall) ++stalls;
     if (!deadline) deadline = now() + options_.patience;
     if (!co_await budget_.wait_for_turn(failures, *deadline)) std::rethrow_exception(failure);

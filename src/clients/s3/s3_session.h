@@ -26,6 +26,7 @@ struct S3Call {
   Urgency urgency = Urgency::kMetadata;
   std::vector<std::string> expected_errors;  // The error codes that count as answers.
   bool is_new_version = false;               // It gets the lock of S3Options.
+  std::optional<Timestamp> deadline;         // It is dated so long ago that the store refuses it after this.
 
   Answer answer = Answer::kDocument;
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
@@ -58,6 +59,7 @@ class S3Store::Session {
   const std::string& region() const { return options_.region; }
   const std::string& bucket() const { return bucket_; }
   bool may_verify_in_place() const { return options_.verify_in_place; }
+  const auto& signing_key() const { return options_.signing_key; }
   void note_md5_from_now_on() { notes_md5_ = true; }
   Duration lock_period() const { return options_.lock; }
   Timestamp time() const { return runtime().wall_time() + clock_error_; }

@@ -199,6 +199,7 @@ Task<> S3Store::remove_batch(std::vector<VersionName> objects, bool may_keep, Re
                              .body = {body},
                              .urgency = Urgency::kBackground,
                              .expected_errors = {"NotImplemented", "InvalidArgument"},
+                             .deadline = removal.deadline,
                              .accept = accept});
   }
   co_await parallel_for(objects.size(), kSingleDeletesInFlight,
@@ -210,6 +211,7 @@ Task<> S3Store::remove_one(VersionName object, bool may_keep, Removal& removal) 
               .key = session_->prefix() + object.key,
               .urgency = Urgency::kBackground,
               .expected_errors = {"NoSuchKey", "NoSuchVersion"},
+              .deadline = removal.deadline,
               .answer = S3Call::Answer::kEmpty,
               .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
                 if (response.header("x-amz-delete-marker") == "true") removal.hidden.push_back(object.key);
@@ -223,8 +225,9 @@ Task<> S3Store::remove_one(VersionName object, bool may_keep, Removal& removal) 
   }
 }
 
-Task<S3Store::Removal> S3Store::remove_all(std::vector<VersionName> objects, bool may_keep) {
-  Removal removal;
+Task<S3Store::Removal> S3Store::remove_all(std::vector<VersionName> objects, bool may_keep,
+                                           std::optional<Timestamp> deadline) {
+  Removal removal{.deadline = deadline};
   co_await parallel_for((objects.size() + kKeysPerDelete - 1) / kKeysPerDelete, kDeletesInFlight,
                         [&](size_t i) {
                           const auto rest = std::span(objects).subspan(i * kKeysPerDelete);
@@ -256,10 +259,24 @@ Task<> S3Store::remove_versions(std::string key) {
   }
 }
 
-Task<> S3Store::remove(std::vector<std::string> keys) {
+Task<> S3Store::remove(std::vector<std::string> keys) { return remove_keys(std::move(keys), std::nullopt); }
+
+Task<bool> S3Store::remove_before(std::vector<std::string> keys, Timestamp deadline) {
+  try {
+    co_await remove_keys(std::move(keys), deadline);
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) throw;
+    spdlog::debug("the store takes no deletion that expires soon: {}", error.what());
+  }
+  co_return false;
+}
+
+// The versions are deleted by their ids, which no later upload has, so those requests need no deadline.
+Task<> S3Store::remove_keys(std::vector<std::string> keys, std::optional<Timestamp> deadline) {
   std::vector<VersionName> objects;
   for (std::string& key : keys) objects.push_back({std::move(key)});
-  const std::vector<std::string> hidden = (co_await remove_all(std::move(objects), false)).hidden;
+  const std::vector<std::string> hidden = (co_await remove_all(std::move(objects), false, deadline)).hidden;
   if (is_locked_) co_return;
   co_await parallel_for(hidden.size(), kSingleDeletesInFlight,
                         [&](size_t i) { return remove_versions(hidden[i]); });

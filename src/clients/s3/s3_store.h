@@ -1,6 +1,7 @@
 // An ObjectStore on any S3-compatible service. Use it on one event loop, and let it outlive its calls.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -35,6 +36,7 @@ struct S3Options {
   // See journal/object-lock.md.
   Duration lock{};
   bool verify_in_place = true;
+  std::optional<std::array<uint8_t, 32>> signing_key;  // See object_signature.h.
 
   bool takes_keys_from_process() const { return access_key.empty() && !credential_process.empty(); }
 };
@@ -71,6 +73,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;
   Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) override;
   Task<std::optional<ObjectVersion>> find_unlisted(std::string key) override;
+  Task<bool> is_signed(VersionName version, Timestamp time, bool with_content) override;
   Task<bool> keeps_versions() override;
   Task<> hide(std::vector<std::string> keys) override;
   Task<> repeat_version(VersionName version) override;
@@ -80,6 +83,10 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<bool> is_locked(std::string key) override;
   Task<> lock(VersionName version, Timestamp until, bool is_governance) override;
   Timestamp time() const override;
+
+  // As remove(), but the store takes none of its requests after `deadline`, by its own clock. That must be
+  // under 15 minutes away. Returns false if the store refuses such requests.
+  Task<bool> remove_before(std::vector<std::string> keys, Timestamp deadline);
 
   // Does nothing if these credentials own it already.
   Task<> create_bucket();
@@ -111,13 +118,17 @@ class S3Store : public ObjectStore, public VersionedStore {
   struct Removal {
     std::vector<std::string> hidden;  // The keys that the bucket put a marker on.
     std::vector<VersionName> kept;
+    std::optional<Timestamp> deadline;
   };
   // Unless it `may_keep` some, a refusal throws.
-  Task<Removal> remove_all(std::vector<VersionName> objects, bool may_keep);
+  Task<Removal> remove_all(std::vector<VersionName> objects, bool may_keep,
+                           std::optional<Timestamp> deadline = {});
   Task<> remove_batch(std::vector<VersionName> objects, bool may_keep, Removal& removal);
   Task<> remove_one(VersionName object, bool may_keep, Removal& removal);
+  Task<> remove_keys(std::vector<std::string> keys, std::optional<Timestamp> deadline);
   Task<> remove_versions(std::string key);
 
+  Task<std::string> read_signature(VersionName version);
   Task<> set_retention(VersionName version, Timestamp until, bool is_governance);
   Task<std::optional<LockRule>> lock_of_new_object();
   Task<bool> outlives_overwriting(VersionName empty);
@@ -134,6 +145,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   std::string expiration_;  // What the store said of the last upload, if a rule will expire it.
   uint64_t queued_bytes_ = 0;
   bool is_locked_ = false;
+  bool has_met_unsigned_ = false;
   std::optional<LockRule> probed_rule_;
   std::optional<Instant> probed_at_;
   bool keeps_versions_ = false;     // It has been seen to.

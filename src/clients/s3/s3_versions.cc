@@ -1,11 +1,13 @@
 // S3Store's calls about versions and their locks.
 
 #include <curl/curl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/util/units.h"
+#include "clients/s3/object_signature.h"
 #include "clients/s3/s3_session.h"
 #include "clients/s3/s3_xml.h"
 #include "clients/s3/signature.h"
@@ -14,6 +16,9 @@ namespace varve {
 namespace {
 
 constexpr Duration kDay = 24h;
+
+// By which the date in a store's answers may lead that of its versions.
+constexpr Duration kDateError = 1min;
 
 // Each probe stays in the bucket until its lock ends.
 constexpr Duration kProbeLocksEvery = 1h;
@@ -76,16 +81,55 @@ Task<std::optional<ObjectVersion>> S3Store::find_unlisted(std::string key) {
               .answer = S3Call::Answer::kObject};
   call.accept = [&](const HttpResponse& response, const std::string& error) {
     is_empty = error == "InvalidRange";
+    const std::string id = response.header("x-amz-version-id");
+    if (response.header("x-amz-delete-marker") == "true" && !id.empty()) shown = {id, time(), 0, true};
     if (!error.empty()) return;
     const time_t date = curl_getdate(response.header("last-modified").c_str(), nullptr);
-    shown = {response.header("x-amz-version-id"),
-             date > 0 && date < UINT32_MAX ? Timestamp(std::chrono::seconds(date)) : time()};
+    shown = {id, date > 0 && date < UINT32_MAX ? Timestamp(std::chrono::seconds(date)) : time()};
     if (session_->is_seaweedfs()) shown->written = date_on_seaweedfs(shown->id, shown->written);
   };
   co_await session_->call(call);
   call.headers.clear();
   if (is_empty) co_await session_->call(call);
   co_return shown;
+}
+
+// Empty if it has none, or is gone.
+Task<std::string> S3Store::read_signature(VersionName version) {
+  std::string signature;
+  bool is_empty = false;
+  S3Call call{.key = session_->prefix() + version.key,
+              .headers = {{"range", "bytes=0-0"}},
+              .expected_errors = {"NoSuchKey", "NoSuchVersion", "InvalidRange"},
+              .answer = S3Call::Answer::kObject};
+  if (!version.id.empty()) call.query["versionId"] = version.id;
+  call.accept = [&](const HttpResponse& response, const std::string& error) {
+    is_empty = error == "InvalidRange";
+    signature = response.header(kSignatureHeader);
+  };
+  co_await session_->read(call);
+  call.headers.clear();
+  if (is_empty) co_await session_->read(call);
+  co_return signature;
+}
+
+Task<bool> S3Store::is_signed(VersionName version, Timestamp time, bool with_content) {
+  if (!session_->signing_key()) co_return true;
+  const auto object = open_signature(*session_->signing_key(), version.key, co_await read_signature(version));
+  if (object && object->not_before - kDateError > time) co_return false;
+  bool is_ours = object.has_value();
+  if (is_ours && with_content) {
+    const Chain content = {(co_await read(version, {}, Urgency::kData)).value_or(Bytes())};
+    is_ours = co_await sha256_of(content) == object->sha256;
+  }
+  if (!is_ours && !std::exchange(has_met_unsigned_, true)) {
+    spdlog::warn(
+        "versions that are not signed are passed over, such as one of {}. They are forged or damaged, unless "
+        "a node lacked store.signing_key, or a copy of the bucket dropped its metadata: then read it with a "
+        "kit that lacks that key too",
+        version.key);
+  }
+  co_return is_ours;
 }
 
 // GetBucketVersioning would take one more right. Without versioning, or while it is suspended, a new object
@@ -130,21 +174,25 @@ Task<std::vector<VersionName>> S3Store::erase(std::vector<VersionName> versions)
   co_return (co_await remove_all(std::move(versions), true)).kept;
 }
 
-// SeaweedFS copies a version onto its own key only if the metadata is replaced. Varve stores none.
+// SeaweedFS copies a version onto its own key only if the metadata is replaced.
 Task<> S3Store::repeat_version(VersionName version) {
   const std::string key = session_->prefix() + version.key;
   const std::string source =
       fmt::format("/{}/{}?versionId={}", session_->bucket(), uri_encode(key, "/"), uri_encode(version.id));
-  co_await session_->call(
-      {.method = "PUT",
-       .key = key,
-       .headers = {{"x-amz-copy-source", source}, {"x-amz-metadata-directive", "REPLACE"}},
-       .urgency = Urgency::kData,
-       .is_new_version = true,
-       .accept = [](const HttpResponse& response, const std::string& /*error*/) {
-         pugi::xml_document document;
-         parse_xml(document, response, "CopyObjectResult");
-       }});
+  HttpHeaders headers = {{"x-amz-copy-source", source}, {"x-amz-metadata-directive", "REPLACE"}};
+  if (session_->signing_key()) {
+    const std::string signature = co_await read_signature(version);
+    if (!signature.empty()) headers[kSignatureHeader] = signature;
+  }
+  co_await session_->call({.method = "PUT",
+                           .key = key,
+                           .headers = std::move(headers),
+                           .urgency = Urgency::kData,
+                           .is_new_version = true,
+                           .accept = [](const HttpResponse& response, const std::string& /*error*/) {
+                             pugi::xml_document document;
+                             parse_xml(document, response, "CopyObjectResult");
+                           }});
 }
 
 Task<std::optional<LockRule>> S3Store::lock_rule() {

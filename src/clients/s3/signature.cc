@@ -73,6 +73,8 @@ Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
 
 }  // namespace
 
+std::string hmac_in_hex(std::string_view key, std::string_view message) { return hex(hmac(key, message)); }
+
 std::string uri_encode(std::string_view text, std::string_view keep) {
   constexpr std::string_view kUnreserved =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~";

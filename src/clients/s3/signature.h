@@ -16,6 +16,8 @@ struct SigningKey {
 // Percent-encodes all but the unreserved characters, and those in `keep`.
 std::string uri_encode(std::string_view text, std::string_view keep = {});
 
+std::string hmac_in_hex(std::string_view key, std::string_view message);  // With SHA-256.
+
 // Large content is hashed off the event loop.
 Task<std::string> sha256_of(const Chain& content);  // In hexadecimal.
 Task<std::string> md5_of(const Chain& content);     // In base64.

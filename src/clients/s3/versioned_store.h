@@ -18,6 +18,7 @@ struct ObjectVersion {
 struct KeyHistory {
   std::string key;
   std::vector<ObjectVersion> versions;  // The newest first. Never empty.
+  bool is_alone = false;                // It is known that no other key begins with this one.
 
   bool is_hidden() const { return versions.front().is_marker; }
 
@@ -58,11 +59,18 @@ class VersionedStore {
   using TakeHistories = std::function<Task<>(std::vector<KeyHistory>)>;
   virtual Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) = 0;
 
-  // The version that a read of the key finds, for a key that listings leave out. A store whose listings are
-  // always whole need not tell.
+  // The version or the marker that a read of the key finds, for a key that listings leave out. A store whose
+  // listings are always whole need not tell.
   virtual Task<std::optional<ObjectVersion>> find_unlisted(std::string /*key*/) { co_return std::nullopt; }
 
   virtual Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) = 0;
+
+  // Whether a holder of the signing key has stored an object under that key, no later than `time`, and this
+  // version shows their signature. Only `with_content` is the version read, to see that it is that object.
+  // True if the caller has no such key.
+  virtual Task<bool> is_signed(VersionName /*version*/, Timestamp /*time*/, bool /*with_content*/) {
+    co_return true;
+  }
 
   // Whether a key's version stays when the key is hidden or written again. It may write a small object.
   virtual Task<bool> keeps_versions() = 0;

@@ -123,21 +123,32 @@ class Pass {
   }
 
   Task<> lock_by_id(PackId id) {
-    if (co_await lock_by_name(pack_key(id)) || co_await lock_by_name(timeline_key(id))) co_return;
-    for (uint32_t version = 1; version <= kMaxPackVersion; ++version) {
-      if (co_await lock_by_name(pack_key(id, version))) co_return;
-    }
-    if (!pass_.may_be_gone.contains(id)) note_unlisted(fmt::format("{}", id));
+    bool is_found = co_await lock_by_name(timeline_key(id));
+    // A version below another may have been hidden for its damage.
+    for (uint32_t version = kMaxPackVersion + 1; version-- > 0;)
+      is_found = co_await lock_by_name(pack_key(id, version), is_found) || is_found;
+    if (!is_found && !pass_.may_be_gone.contains(id)) note_unlisted(fmt::format("{}", id));
   }
 
   // A name leads only to the newest version, which may be a thief's. So this is no success, unless the
-  // listing is merely late. Returns whether the key shows anything.
-  Task<bool> lock_by_name(std::string key) {
-    const std::optional<ObjectVersion> shown = co_await store_.find_unlisted(key);
-    if (!shown) co_return false;
-    if (is_due(*shown)) co_await renew({key, shown->id}, until(*shown, pass_.began));
+  // listing is merely late. Returns whether the key has any version.
+  Task<bool> lock_by_name(std::string key, bool stays_hidden = false) {
+    std::optional<ObjectVersion> shown = co_await store_.find_unlisted(key);
+    const bool was_hidden = shown && shown->is_marker;
+    while (shown && shown->is_marker && co_await take_off({key, shown->id}))
+      shown = co_await store_.find_unlisted(key);
+    if (!shown || shown->is_marker) co_return false;
+    if (is_due(*shown) || was_hidden) co_await renew({key, shown->id}, until(*shown, pass_.began));
+    if (was_hidden && stays_hidden) co_await store_.hide(std::vector(1, key));
     if (shown->written + kListingDelay < pass_.began) note_unlisted(std::move(key));
     co_return true;
+  }
+
+  // Only a listing gives the id of a version that is hidden. But a read gives the marker's, and no lock keeps
+  // that. Returns whether it is gone.
+  Task<bool> take_off(VersionName marker) {
+    if (marker.key.ends_with("-copy")) co_return false;  // Its marker says that there is a later catalogue.
+    co_return (co_await store_.erase(std::vector(1, marker))).empty();
   }
 
   void note_unlisted(std::string name) {

@@ -15,9 +15,18 @@ Task<> put_back_page(VersionedStore& store, Authenticator authenticate, std::vec
   std::vector<std::string> later;
   std::vector<VersionName> markers;
   std::vector<VersionName> overwritten;
-  for (const auto& [own, history] : page) {
+  std::vector<const ObjectVersion*> chosen(page.size());
+  co_await parallel_for(page.size(), kCopiesAtOnce, [&](size_t index) -> Task<> {
+    KeyHistory& history = page[index].history;
+    history.is_alone = index + 1 < page.size() && !page[index + 1].history.key.starts_with(history.key);
+    // Nothing reads the stamps of another cluster, and they are not signed.
+    const bool is_stamp = history.key.find("/stamp-") != std::string::npos;
+    chosen[index] = co_await choose_version(store, history, time, is_stamp ? Authenticator() : authenticate);
+  });
+  for (size_t index = 0; index < page.size(); ++index) {
+    const auto& [own, history] = page[index];
     if (history.key == spared) continue;
-    const ObjectVersion* wanted = co_await choose_version(store, history, time, authenticate);
+    const ObjectVersion* wanted = chosen[index];
     if (const auto id = uncovered.find(history.key); wanted == nullptr && id != uncovered.end()) {
       for (const ObjectVersion& version : history.versions)
         wanted = version.id == id->second ? &version : wanted;

@@ -12,13 +12,15 @@ namespace {
 // A store takes a signature from 15 minutes before its date until 15 minutes after. The rest is for retries.
 constexpr Duration kDeletionMayLand = 40min;
 
+// A request that expires sooner gets two thirds of the wait to arrive, and the rest to be carried out.
+constexpr Duration kShortestWait = 15s;
+constexpr Duration kLongestBriefLife = 10min;
+
 }  // namespace
 
-// A mirror that is told to keep garbage for less than that does not wait for longer either.
 Duration Quarantine::time_left() const {
-  const MirrorNote& note = claim_.note();
-  const Duration longest = std::min(kDeletionMayLand, note.delete_after);
-  return std::min(longest, note.deleted.since + longest - earliest_and_latest_now(store_).first);
+  const Timestamp end = claim_.note().deleted.since + kDeletionMayLand;
+  return std::min(kDeletionMayLand, end - earliest_and_latest_now(store_).first);
 }
 
 Task<bool> Quarantine::wait_if_deleted(std::string key) {
@@ -60,20 +62,34 @@ Task<std::optional<Bytes>> Quarantine::get_tail(std::string key, uint64_t length
   return read(key, [=, this] { return store_.get_tail(key, length, urgency); });
 }
 
+// The note has one date for all its keys, so that only moves on.
+Task<> Quarantine::bar(const std::vector<std::string>& keys, Duration length) {
+  const Timestamp since = earliest_and_latest_now(store_).second + length - kDeletionMayLand;
+  co_await claim_.change([&](MirrorNote& note) {
+    std::vector<ObjectSet> ids;
+    if (time_left() > 0s) ids = {note.deleted.by_kind.begin(), note.deleted.by_kind.end()};
+    ids.resize(kKinds);
+    for (const std::string& key : keys) {
+      if (const auto object = parse_object_key(key)) ids.at(object->kind).add(object->id);
+    }
+    note.deleted = {std::max(since, std::min(note.deleted.since, since - length + kDeletionMayLand))};
+    for (const ObjectSet& some : ids) note.deleted.by_kind.push_back(some.encode());
+  });
+  decoded_since_ = {};
+}
+
+// A mirror that is told to keep garbage only briefly should not wait for long either. So its requests expire
+// soon.
 Task<> Quarantine::remove(std::vector<std::string> keys) {
-  if (std::ranges::any_of(keys, [](const std::string& key) { return parse_object_key(key).has_value(); })) {
-    co_await claim_.change([&](MirrorNote& note) {
-      std::vector<ObjectSet> ids;
-      if (time_left() > 0s) ids = {note.deleted.by_kind.begin(), note.deleted.by_kind.end()};
-      ids.resize(kKinds);
-      for (const std::string& key : keys) {
-        if (const auto object = parse_object_key(key)) ids.at(object->kind).add(object->id);
-      }
-      note.deleted = {earliest_and_latest_now(store_).second};
-      for (const ObjectSet& some : ids) note.deleted.by_kind.push_back(some.encode());
-    });
-    decoded_since_ = {};
+  if (std::ranges::none_of(keys, [](const std::string& key) { return parse_object_key(key).has_value(); }))
+    co_return co_await store_.remove(std::move(keys));
+  const Duration wait = std::max(claim_.note().delete_after, kShortestWait);
+  if (const auto date = store_.last_date(); date && remove_before_ && wait < kDeletionMayLand) {
+    const Timestamp deadline = date->time + (now() - date->at) + std::min(wait * 2 / 3, kLongestBriefLife);
+    co_await bar(keys, wait);
+    if (co_await remove_before_(keys, deadline)) co_return;
   }
+  co_await bar(keys, kDeletionMayLand);
   co_await store_.remove(std::move(keys));
 }
 

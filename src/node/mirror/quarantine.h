@@ -10,9 +10,14 @@
 
 namespace varve::mirror {
 
+// As S3Store::remove_before().
+using RemoveBefore = std::function<Task<bool>(std::vector<std::string> keys, Timestamp deadline)>;
+
 class Quarantine : public ForwardingStore {
  public:
-  Quarantine(ObjectStore& store, Claim& claim) : ForwardingStore(store), store_(store), claim_(claim) {}
+  // Without `remove_before`, every deletion may land for as long as an ordinary signature lasts.
+  Quarantine(ObjectStore& store, Claim& claim, RemoveBefore remove_before)
+      : ForwardingStore(store), store_(store), claim_(claim), remove_before_(std::move(remove_before)) {}
 
   Task<> put(std::string key, Chain content, Urgency urgency) override;
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
@@ -23,11 +28,13 @@ class Quarantine : public ForwardingStore {
 
  private:
   Duration time_left() const;
+  Task<> bar(const std::vector<std::string>& keys, Duration length);
   Task<bool> wait_if_deleted(std::string key);  // Returns whether it has waited.
   Task<std::optional<Bytes>> read(std::string key, std::function<Task<std::optional<Bytes>>()> ask);
 
   ObjectStore& store_;
   Claim& claim_;
+  RemoveBefore remove_before_;
   Timestamp decoded_since_;  // Of the note's, which are decoded into the next.
   std::vector<ObjectSet> deleted_;
 };

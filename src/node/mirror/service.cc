@@ -98,7 +98,7 @@ Service::Service(Bucket from, Bucket to, Options options)
     : source_(std::make_unique<ReadOnly>(from.store)),
       options_(std::move(options)),
       claim_({*source_, from.key}, to),
-      target_(to.store, claim_),
+      target_(to.store, claim_, options_.remove_before),
       route_{{*source_, from.key}, {target_, to.key}} {}
 
 Task<> Service::take() {

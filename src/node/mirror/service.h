@@ -20,6 +20,7 @@ struct Options {
   // restored what you want of it: see journal/mirror.md.
   std::set<std::string> accepted_losses;
   VersionedStore* versions = nullptr;  // The second bucket's, for its locks.
+  RemoveBefore remove_before;          // The second bucket's too.
 };
 
 struct GroupStatus {

@@ -26,7 +26,8 @@ Task<std::optional<Timestamp>> date_of_label(VersionedStore& store, const Authen
   for (auto version = history.versions.rbegin(); version != history.versions.rend(); ++version) {
     if (version->is_marker || version->written > time) continue;
     const auto content = co_await store.read({history.key, version->id}, {}, Urgency::kMetadata);
-    if (!content || !seen.emplace(content->text()).second) continue;
+    if (!content || !co_await store.is_signed({history.key, version->id}, time, true)) continue;
+    if (!seen.emplace(content->text()).second) continue;
     if (co_await authenticate(history.key, *content) == Authenticity::kOurs) date = version->written;
   }
   co_return date;
@@ -59,6 +60,19 @@ PastBucket::PastBucket(VersionedStore& store, const Key& key, Timestamp time)
       store_(store),
       authenticate_(authenticator_for(key)),
       time_(time) {}
+
+// A listed catalogue that cannot be read counts as lost, so a forged one must not be the highest.
+Task<std::vector<ListedObject>> PastBucket::list(std::string prefix) {
+  std::vector<ListedObject> objects = co_await PastStore::list(prefix);
+  if (!prefix.starts_with(kCataloguesFolder) || prefix == kCataloguesFolder) co_return objects;
+  const Series series({*this, {}}, prefix);
+  for (size_t index = objects.size(); index-- > 0;) {
+    if (!series.sequence_of(objects[index].key)) continue;
+    if (co_await get_tail(objects[index].key, 1, Urgency::kMetadata)) break;
+    objects.erase(objects.begin() + static_cast<ptrdiff_t>(index));
+  }
+  co_return objects;
+}
 
 Task<const ObjectVersion*> PastBucket::choose(const KeyHistory& history) {
   if (const ObjectVersion* shown = co_await PastStore::choose(history)) co_return shown;

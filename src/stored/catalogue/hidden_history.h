@@ -20,6 +20,8 @@ class PastBucket : public PastStore {
  public:
   PastBucket(VersionedStore& store, const Key& key, Timestamp time);
 
+  Task<std::vector<ListedObject>> list(std::string prefix) override;
+
   // By key, the ids of the versions that it has given from under a marker.
   const std::map<std::string, std::string>& uncovered() const { return uncovered_; }
 

@@ -11,7 +11,6 @@
 #include "stored/catalogue/writer_id.h"
 #include "stored/timeline/objects.h"
 #include "unit/lock/locked_bucket.h"
-#include "world/known_issue.h"
 #include "world/world.h"
 
 namespace varve {
@@ -23,7 +22,8 @@ class Present : public PastStore {
   explicit Present(LockedBucket& bucket) : PastStore(bucket, Timestamp::max()), bucket_(bucket) {}
 
   Task<std::optional<Bytes>> get(std::string key, Urgency /*urgency*/) override {
-    if (!co_await bucket_.find_unlisted(key)) co_return std::nullopt;
+    const auto shown = co_await bucket_.find_unlisted(key);
+    if (!shown || shown->is_marker) co_return std::nullopt;
     co_return Bytes(bucket_.shown(key));
   }
   Task<> put(std::string key, Chain content, Urgency /*urgency*/) override {
@@ -140,25 +140,27 @@ TEST_F(HiddenHistory, ABucketThatWasPutBackDoesNotPassForWhole) {
   });
 }
 
-TEST(KnownIssue, BackdatedMarkersDefeatAsOf) {
-  expect_known_issue("sequence", [](bool is_backdated) {
-    sim::World world;
-    LockedBucket bucket(14 * 24h);
-    Present present(bucket);
-    const Key key{1};
-    world.run([&]() -> Task<> {
-      const Series series = catalogue_series({present, key}, "g");
-      const Timestamp then = bucket.time();
-      for (const uint64_t sequence : {1, 2}) {  // The second is by someone else who has the key.
-        co_await series.publish(sequence, encode(Catalogue{.sequence = sequence}));
-        co_await sleep_for(1min);
-      }
-      if (is_backdated) bucket.keys.at(series.key_of(2)).front().version.written = then;
-      PastBucket past(bucket, key, then);
-      const Bucket view{past, key};
-      const uint64_t sequence = (co_await find_catalogue(view, "g")).sequence;
-      EXPECT_EQ(sequence, 1U);
-    });
+TEST_F(HiddenHistory, WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast) {
+  world_.run([&]() -> Task<> {
+    co_await take(0);
+    const Timestamp then = co_await commit(1, 3);
+    bucket_.signs = false;
+    co_await take(1);
+    co_await commit(3, 40);
+    co_await commit(kEraLength, kEraLength);
+    for (auto& [key, stored] : bucket_.keys) {
+      for (auto& each : stored) each.version.written = std::min(each.version.written, then);
+    }
+    bucket_.signs = true;
+    PastBucket past(bucket_, key_, then);
+    const Catalogue found = co_await newest_in(past);
+    EXPECT_EQ(found.sequence, 3U);
+    EXPECT_FALSE(found.later_is_damaged);
+    EXPECT_FALSE(co_await past.get(label_key(1), Urgency::kData));
+
+    co_await put_back(bucket_, key_, then, "", {}, past.uncovered());
+    EXPECT_EQ((co_await newest_in(present_)).sequence, 3U);
+    EXPECT_EQ(bucket_.shown(label_key(1)), "");
   });
 }
 

@@ -13,6 +13,7 @@
 #include "stored/timeline/objects.h"
 #include "unit/lock/locked_bucket.h"
 #include "world/failure.h"
+#include "world/known_issue.h"
 #include "world/world.h"
 
 namespace varve {
@@ -138,10 +139,49 @@ TEST_F(LockTest, WhatListingsLeaveOutIsLockedByNameAndFailsThePass) {
       EXPECT_GT(bucket_.keys.at(key).front().locked_until, bucket_.time() + kPeriod / 2) << key;
       EXPECT_EQ((co_await past.get(key, Urgency::kData)).value_or(Bytes()).text(), "ours");
     }
-    co_await bucket_.hide(keys);
+    for (const std::string& key : keys) bucket_.keys.erase(key);
     EXPECT_EQ(co_await failure_of(run_lock_pass(bucket_, key_, pass)), ErrorCode::kFailed);
     pass.may_be_gone = pass.needed;
     co_await run_lock_pass(bucket_, key_, pass);
+  });
+}
+
+TEST_F(LockTest, WhatIsBothUnlistedAndHiddenStaysLocked) {
+  run([&]() -> Task<> {
+    LockPass pass{.rule = {kPeriod}, .is_garbage = [](const OwnKey&, std::string_view) { return false; }};
+    pass.needed.add(parse_pack_key(pack(0)).value());
+    pass.needed.add(parse_pack_key(pack(1)).value());
+    pass.needed_keys = {"owners/0"};
+    const std::vector<std::string> keys = {pack(0), pack(1), pack(1, 2), "owners/0"};
+    for (const std::string& key : keys) bucket_.put(key, "ours");
+    for (const char* folder : {"packs", "owners"}) bucket_.put(folder, "");
+    for (int round = 0; round < 2 * kPassesInPeriod; ++round) {
+      co_await sleep_for(kPeriod / kPassesInPeriod);
+      for (int marker = 0; marker < 2; ++marker) co_await bucket_.hide(keys);
+      pass.began = bucket_.time();
+      EXPECT_EQ(co_await failure_of(run_lock_pass(bucket_, key_, pass)), ErrorCode::kFailed);
+    }
+    for (const std::string& key : keys) {
+      EXPECT_GT(bucket_.keys.at(key).back().locked_until, bucket_.time() + kPeriod / 2) << key;
+      EXPECT_EQ(bucket_.shown(key), key == pack(1) ? "" : "ours");
+    }
+  });
+}
+
+TEST(KnownIssue, AnUnlistedObjectThatIsWrittenOverLosesItsLock) {
+  expect_known_issue("locked_until", [](bool is_written_over) {
+    sim::World world;
+    LockedBucket bucket(kPeriod);
+    world.run(
+        [&]() -> Task<> {
+          for (const char* key : {"owners/0", "owners"}) bucket.put(key, "ours");
+          if (is_written_over) bucket.put("owners/0", "pay up");
+          co_await sleep_for(kPeriod / 2);
+          const LockPass pass{.rule = {kPeriod}, .began = bucket.time(), .needed_keys = {"owners/0"}};
+          EXPECT_EQ(co_await failure_of(run_lock_pass(bucket, Key{1}, pass)), ErrorCode::kFailed);
+          EXPECT_GT(bucket.keys.at("owners/0").back().locked_until, bucket.time() + kPeriod / 2);
+        },
+        2 * kPeriod);
   });
 }
 

@@ -15,6 +15,7 @@ class LockedBucket : public VersionedStore {
     ObjectVersion version;
     Bytes content;
     Timestamp locked_until;
+    bool is_signed = true;
   };
 
   explicit LockedBucket(Duration period) : period_(period) {}
@@ -42,8 +43,12 @@ class LockedBucket : public VersionedStore {
   }
 
   Task<std::optional<ObjectVersion>> find_unlisted(std::string key) override {
-    if (!keys.contains(key) || keys.at(key).front().version.is_marker) co_return std::nullopt;
+    if (!keys.contains(key)) co_return std::nullopt;
     co_return keys.at(key).front().version;
+  }
+
+  Task<bool> is_signed(VersionName name, Timestamp /*time*/, bool /*with_content*/) override {
+    co_return find(name)->is_signed;
   }
 
   Task<bool> keeps_versions() override { co_return true; }
@@ -91,13 +96,14 @@ class LockedBucket : public VersionedStore {
   Duration read_latency{};
   size_t lock_calls = 0;
   std::string refused;
+  bool signs = true;     // Whoever writes now has the signing key.
   bool redates = false;  // A version whose lock is set, as SeaweedFS does.
 
  private:
   void add(const std::string& key, Bytes content, bool is_marker) {
     const ObjectVersion version{std::to_string(++ids_), time(), content.size(), is_marker};
     keys[key].insert(keys[key].begin(),
-                     {version, std::move(content), is_marker ? Timestamp{} : time() + period_});
+                     {version, std::move(content), is_marker ? Timestamp{} : time() + period_, signs});
   }
 
   std::vector<Stored>::iterator find(const VersionName& name) {

@@ -26,7 +26,9 @@ struct Keeper {
   Keeper(sim::SimStore& first, sim::SimStore& second, mirror::Options options = kHasty)
       : from(first.attach()),
         to(second.attach(), "mirror", hook),
-        service({*from, kKey}, {to, kKey}, std::move(options)) {}
+        service({*from, kKey}, {to, kKey}, options) {
+    if (options.remove_before) to.clock = [] { return runtime().wall_time(); };
+  }
 
   Interceptor hook;
   std::unique_ptr<ObjectStore> from;
@@ -693,9 +695,9 @@ TEST(Mirror, ProvesThePointsThatAnAdoptionOfThePastBringsBack) {
 }
 
 // The store gets each of the mirror's deletions a second time, as late as its signature allows.
-TEST(Mirror, ALateDeletionMissesAnObjectThatIsNeededAgain) {
+void need_again_what_is_deleted(Duration delete_after, bool takes_deadlines) {
   simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
-    const mirror::Options options{.delete_after = 1h};
+    mirror::Options options{.delete_after = delete_after};
     co_await site.create("g");
     const KnownPoint early = co_await site.fill("g", 1);
     co_await site.fill("g", 2);
@@ -703,13 +705,21 @@ TEST(Mirror, ALateDeletionMissesAnObjectThatIsNeededAgain) {
     past.objects() = store.objects();
     sim::SimStore second(world);
     EXPECT_EQ(co_await mirror_once(store, second, options), "");
+    Duration lateness = 30min;
+    const auto remover = second.attach();
+    options.remove_before = [&](std::vector<std::string> keys, Timestamp deadline) -> Task<bool> {
+      if (!takes_deadlines) co_return false;
+      lateness = deadline - runtime().wall_time();
+      co_await remover->remove(std::move(keys));
+      co_return true;
+    };
     Scope repeats;
     size_t packs = 0;
     second.observe([&](const std::string& key, const std::optional<Bytes>& content) {
       if (content || !(key.starts_with("packs/") || key.starts_with("timelines/"))) return;
       if (key.starts_with("packs/")) ++packs;
-      repeats.spawn([&second, key]() -> Task<> {
-        co_await sleep_for(30min);
+      repeats.spawn([&second, key, lateness]() -> Task<> {
+        co_await sleep_for(lateness);
         second.objects().erase(key);
       });
     });
@@ -727,44 +737,18 @@ TEST(Mirror, ALateDeletionMissesAnObjectThatIsNeededAgain) {
     co_await sleep_for(3s);
     co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
     for (const auto& [name, machine] : adopter.machines) adopter.kill(name);
+    const Instant began = now();
     EXPECT_EQ(co_await mirror_once(past, second, options), "");
+    EXPECT_LT(now() - began, (takes_deadlines ? delete_after : 40min) + 1min);
     co_await repeats.join();
     co_await expect_whole(second, {early});
   });
 }
 
-// The trigger is that the store gets the mirror's deletions of packs a second time, after a short
-// --delete-after.
-TEST(KnownIssue, ALateDeletionHitsAPackThatAMirrorHasCopiedAgain) {
-  expect_known_issue("is not served", [](bool has_trigger) {
-    simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
-      co_await site.create("g");
-      const KnownPoint early = co_await site.fill("g", 1);
-      co_await site.fill("g", 2);
-      sim::SimStore past(world);
-      past.objects() = store.objects();
-      sim::SimStore second(world);
-      EXPECT_EQ(co_await mirror_once(store, second), "");
-      std::vector<std::string> deleted;
-      second.observe([&](const std::string& key, const std::optional<Bytes>& content) {
-        if (!content && key.starts_with("packs/")) deleted.push_back(key);
-      });
-      co_await shorten_retention(site);
-      co_await site.ship("g");
-      co_await site.collect();
-      for (const auto& [name, machine] : site.machines) site.kill(name);
-      EXPECT_EQ(co_await mirror_for_long(store, second), "");
-      second.observe({});
+TEST(Mirror, ALateDeletionMissesAnObjectThatIsNeededAgain) { need_again_what_is_deleted(1h, false); }
 
-      Site adopter(world, past);
-      co_await sleep_for(3s);
-      co_await await_job(adopter.admin, AdoptRequest{}, kPatience);
-      EXPECT_EQ(co_await mirror_once(past, second), "");
-      if (!has_trigger) deleted.clear();
-      for (const std::string& key : deleted) second.objects().erase(key);
-      EXPECT_TRUE(co_await is_served(second, early)) << "a point that the mirror lists is not served";
-    });
-  });
+TEST(Mirror, ALateDeletionMissesItHoweverShortTheDelay) {
+  for (const bool takes_deadlines : {false, true}) need_again_what_is_deleted(3min, takes_deadlines);
 }
 
 TEST(Mirror, KeepsThePointsThatRetentionDropsForTheDelay) {
