@@ -1,6 +1,6 @@
 # A moment that was served without etcd can change
 
-**Found by** a model reader, in [a changed test](../loosened-tests.md#a-moment-that-every-disk-has-forgotten). **State:** open.
+**Found by** a model reader, in [a changed test](../loosened-tests.md#a-moment-that-every-disk-has-forgotten). **State:** fixed.
 
 ## How it showed
 
@@ -10,11 +10,42 @@ While etcd is down, an unshipped moment is restored as exact. Every journal, the
 
 Before a moment is called exact, its leader notes it in etcd. Without etcd nothing outside those disks knows of it. The rule that refused it also refused the time after every kill of hosts and nodes together, and [is gone](hosts-absence-costs-sound-moments.md#killed-together).
 
-## What would mend it
+## The fix
 
-The disks are the same as after a harmless kill, but the bucket need not be. While etcd is down, the leader could put that note in the store before it answers the reader, and a recovery could read it beside etcd's.
-That costs such a restore one request, and refuses nothing. Only with the store down too is it beyond any design. This has not been tried.
+When etcd does not take the note, the leader puts it in the store before it answers the reader. A leader looks for such notes before it first ships or gives a moment, and again after its machine has stood still.
+If the log lacks a note's last change, the stretch from the last record before it becomes a gap (`node/log/store_notes.h`).
 
-## Test
+| Option | Verdict |
+| --- | --- |
+| Refuse unshipped moments while etcd is down | It refuses sound moments after one fault |
+| Read the store in each recovery | A site whose store is down could take no writes after a power cut |
+| List each restart in the placement, and look later, [as 0.3.0 did](point-served-without-etcd-changes-later.md) | It misses copies that go back with their memory, which are no restart. It also takes two stored fields, and one in the leader's status |
+| Have each reader look | Every restore pays a request, and shipped history has no hashes to compare with |
+| **Look before the first shipment, and judge by the log's own records** | Built. Nothing is stored but the notes: a leader that dies before it has looked has shipped nothing, so its successor looks |
 
-`WithoutEtcd.AMomentOutlastsAKillOfEverythingAndIsWholeEvenIfEveryDiskHasForgottenIt` passes, and shows it.
+The notes are numbered for each epoch and stored twice, for the reasons that 0.3.0 found: a write may land late, a listing may be late, and an object may be lost.
+The gap's start is found by halving the unshipped positions. In the test, a moment 2 s before the lost write still restores.
+
+Later moments are judged by the hosts' word, as after any recovery. They equal the primary, which has forgotten the write too.
+
+## Cost
+
+Two reads of the store for each epoch that has ended since the last shipment, once. While etcd is down, a reader's look at a log that has changed leaves two small objects, which stay.
+While the store is down, such a look waits 4 s for it, or 0.5 s once the node knows of the outage.
+
+## Tests
+
+`WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before. `WithoutEtcd.AForgottenMomentIsRefusedThoughTheRecoveryHadNoStoreAndItLostANote` reads from the store alone.
+`StoreNotes.WhatEveryCopyHasForgottenWithItsMemoryIsAGap` has the standstill.
+
+## Why no design could mend the rest
+
+The limits already have a moment that was served while etcd and the store were both down. One more is of the same kind: the store is down when the moment is asked for again.
+
+| | First history | Second history |
+| --- | --- | --- |
+| 1 | etcd goes down | The same |
+| 2 | Nothing is written | A write is saved, restored, and noted in the store |
+| 3 | Everything is killed, and starts again | Every disk goes back to before 2 |
+
+Only the store differs. While it does not answer the leader, a reader can be refused in both histories or in neither, and the first is a power cut. Few restores work without the store, and the gap is recorded once it is back.

@@ -45,7 +45,8 @@ void note_end(Placement& next, const Placement& old, EpochEnd end, const GroupSt
   }
   const std::set<Epoch> of_losses = older_ends_of_losses(ends, opened);
   for (auto oldest = ends.begin(); oldest != ends.end() && ends.size() > kEndsKept + of_losses.size();) {
-    const bool is_in_use = std::ranges::count(next.closed, oldest->first, &LogSpan::epoch) > 0 ||
+    const bool is_in_use = oldest->second.last.position == released ||  // See store_notes.h.
+                           std::ranges::count(next.closed, oldest->first, &LogSpan::epoch) > 0 ||
                            std::ranges::count(next.unheard, oldest->first, &UnheardCopy::epoch) > 0;
     oldest = is_in_use || of_losses.contains(oldest->first) ? std::next(oldest) : ends.erase(oldest);
   }

@@ -54,6 +54,9 @@ class GroupLog {
   // or ends the log before it without a gap.
   virtual Task<> note_served(Timestamp time) = 0;
 
+  // Commits a gap for what the log has lost of moments that were given without etcd: see store_notes.h.
+  virtual Task<> compare_with_store() { co_return; }
+
   // Adds to a noted state the vouches that reached the log only later: see noted_vouches.h.
   virtual void add_late_vouches(GroupState& /*state*/) const {}
 

@@ -82,6 +82,7 @@ void Leader::resume(const NewEpoch& next) {
   last_verdict_ = {};
   laps_at_release_.clear();
   reader_.forget_read_ahead();
+  store_notes_.doubt_closed_epochs();
   since_snapshot_ = 0;
   epoch_began_ = now();
   const StreamId stream{group_.id, placement_.open.epoch};
@@ -196,6 +197,7 @@ Timestamp Leader::read_clock() {
   if (!has_reading && context_.clock.unconfirmed_after(head_) == head_.unconfirmed_after && !is_borne_out &&
       !standstill)
     return clock;
+  if (standstill) store_notes_.doubt_every_epoch();
   GroupState state = head_;
   const bool casts_doubt = standstill && doubt_standstill(state, *standstill);
   if (is_borne_out) state.borne_out_until.reset();
@@ -245,6 +247,12 @@ Task<Timestamp> Leader::tick() {
     const Outage* error = find_outage(unplaced, time);
     if (error == nullptr || !error->to || *error->to > committed_.time) co_return time;
   }
+}
+
+Task<> Leader::skip_to(Timestamp time) {
+  co_await wait_for_room(now() + kTickPatience);
+  read_clock();
+  if (head_.time < time) sequence(make_record(RecordKind::kTick), time + 1us);
 }
 
 // A successor seals a copy first. While this node is changing the epoch itself, that may be one of the next.

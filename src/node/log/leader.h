@@ -6,6 +6,7 @@
 #include "node/log/expanding_reader.h"
 #include "node/log/group_log.h"
 #include "node/log/replicator.h"
+#include "node/log/store_notes.h"
 #include "node/log/texture_meter.h"
 #include "protocol/timeouts.h"
 
@@ -52,6 +53,12 @@ class Leader : public GroupLog {
   // follows from that.
   Task<> look_for_standstill(Timestamp label = Timestamp::max());
   Task<> note_in_etcd(Timestamp time);
+
+  Task<> compare_with_store() override { return store_notes_.compare(); }
+  Task<> note_in_store() { return store_notes_.note(); }
+
+  // No later record has a time before this one.
+  Task<> skip_to(Timestamp time);
 
   void add_late_vouches(GroupState& state) const override;
 
@@ -114,6 +121,7 @@ class Leader : public GroupLog {
   GroupState committed_;
   GroupState released_;
   ExpandingReader reader_{context_, group_.id};
+  StoreNotes store_notes_{context_, *this};
   std::map<NodeName, double> laps_at_release_;  // Of the open epoch's journals.
   Instant released_at_ = now();
   std::optional<Instant> passed_at_;  // The first release of another log that was seen well after that.

@@ -22,7 +22,9 @@ namespace {
 constexpr Duration kTidyInterval = 5s;
 constexpr Duration kEndLogTimeout = 2s;
 constexpr Duration kNotePatience = 2s;  // It outlasts an election in etcd.
-constexpr size_t kTriesToCallOff = 3;   // Fewer may be rivals that are under way.
+constexpr Duration kStorePatience = 4s;
+constexpr Duration kFailingStorePatience = 500ms;
+constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way.
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
 constexpr Duration kLongestScan = 100ms;
@@ -363,12 +365,28 @@ class RunningLogService : public LogService {
     if (request.to_read) co_await led.leader->look_for_standstill();
     if (!request.quick) co_await led.leader->tick();
     if (request.confirmed) co_await led.leader->confirm_leading();
+    const bool has_store = request.to_read && co_await try_store(led.leader->compare_with_store());
     LogStatus status = led.leader->status();
     status.unjudged_after = context_.clock.unjudged_after(status.state);
     if (request.only)
       std::erase_if(status.state.volumes, [&](const auto& one) { return one.first != *request.only; });
     if (request.to_read) status.is_noted = co_await try_to_note(*led.leader, status.state.time);
+    if (has_store && !status.is_noted) co_await try_store(led.leader->note_in_store());
     co_return status;
+  }
+
+  // Without the store a sound moment looks like any other, so it is given.
+  Task<bool> try_store(Task<> step) const {
+    try {
+      const bool is_failing = context_.store_contact() == Contact::kFails;
+      co_await with_timeout(is_failing ? kFailingStorePatience : kStorePatience, "asking the store",
+                            std::move(step));
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kNotLeader) throw;
+      spdlog::debug("{}", error.what());
+      co_return false;
+    }
+    co_return true;
   }
 
   static Task<bool> try_to_note(Leader& leader, Timestamp time) {

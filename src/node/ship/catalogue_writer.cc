@@ -109,6 +109,7 @@ Task<> CatalogueWriter::fence(std::function<Task<>(const Catalogue&)> meanwhile)
   const Promise<void> enrolled;
   Scope enrolling;
   enrolling.spawn(deliver(parts_.tenancy.check_roster(), enrolled));
+  enrolling.spawn(deliver(log_.compare_with_store(), {}));  // It saves the first commit a round trip.
   while (true) {
     Series::Survey stored;
     auto [record, revision] = co_await load_checked_record(parts_.kv, parts_.bucket, name, &stored);
@@ -194,6 +195,7 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
   next.sequence = next_sequence(published_.value().sequence, era_);
   const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
   co_await log_.note_served(next.state.time);
+  co_await log_.compare_with_store();
   add_later_verdicts(next.state, log_.committed());  // Only now: that note may be of a later epoch.
   log_.add_late_vouches(next.state);
   while (true) {

@@ -20,7 +20,8 @@ Task<Caveats> caveats_at(Estate& estate, Timestamp time) {
 }
 
 // A write is saved and restored. Then all stop, and with `forgets` go back to before it.
-Task<Given> serve_and_restart(Estate& estate, TestHost& host, bool has_etcd, bool forgets) {
+Task<Given> serve_and_restart(
+    Estate& estate, TestHost& host, bool has_etcd, bool forgets, std::function<void()> meanwhile = [] {}) {
   co_await host.protect();
   co_await estate.ship();
   co_await sleep_for(1s);
@@ -45,6 +46,7 @@ Task<Given> serve_and_restart(Estate& estate, TestHost& host, bool has_etcd, boo
     host.state.put_back(state);
     host.primary->put_back(primary);
   }
+  meanwhile();
   estate.etcd.faults().down = false;
   for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
   co_await host.start();
@@ -66,19 +68,52 @@ TEST(WithEtcd, AMomentThatWasCalledExactIsAGapOnceEveryDiskHasForgottenIt) {
   });
 }
 
-// With `forgets` this is a limit: it leaves the same disks as a kill of everything with no such write, whose
-// times must restore.
-TEST(WithoutEtcd, AMomentOutlastsAKillOfEverythingAndIsWholeEvenIfEveryDiskHasForgottenIt) {
-  for (const bool forgets : {false, true}) {
+TEST(WithoutEtcd, AMomentOutlastsAKillOfEverything) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    const Given served = co_await serve_and_restart(estate, host, false, false);
+    EXPECT_THAT(served.caveats.warnings, testing::IsEmpty());
+    co_await sleep_for(1min);
+    EXPECT_EQ(co_await failure_of(estate.restore(served.before)), std::nullopt);
+    EXPECT_TRUE(co_await estate.restore(served.time) == served.content);
+  });
+}
+
+TEST(WithoutEtcd, AMomentThatEveryDiskHasForgottenIsRefused) {
+  for (const Duration wait : {Duration(0s), Duration(1min)}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost host(estate);
-      const Given served = co_await serve_and_restart(estate, host, false, forgets);
+      const Given served = co_await serve_and_restart(estate, host, false, true);
       EXPECT_THAT(served.caveats.warnings, testing::IsEmpty());
-      co_await sleep_for(1min);
-      const Bytes before = co_await estate.restore(served.before);
-      EXPECT_TRUE(co_await estate.restore(served.time) == (forgets ? before : served.content));
+      co_await sleep_for(wait);
+      EXPECT_EQ(co_await failure_of(caveats_at(estate, served.time)), ErrorCode::kInGap);
+      EXPECT_EQ(co_await failure_of(estate.restore(served.before)), std::nullopt);
+      co_await host.expect_mirrored();
     });
   }
+}
+
+// No reader asks before the moment is shipped, and the leader that could not ask the store is gone.
+TEST(WithoutEtcd, AForgottenMomentIsRefusedThoughTheRecoveryHadNoStoreAndItLostANote) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    const Given served = co_await serve_and_restart(estate, host, false, true, [&] {
+      auto& objects = estate.store.objects();
+      const auto first = objects.lower_bound("served/");
+      ASSERT_TRUE(first != objects.end() && first->first.starts_with("served/"));
+      objects.erase(first);
+      estate.store.faults().down = true;
+    });
+    const NodeName leader = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader;
+    estate.machines.at(leader).node.reset();
+    co_await host.scribble(3);
+    co_await estate.start_node(leader);
+    estate.store.faults().down = false;
+    co_await estate.ship();
+    TestReader from_store(estate, false);
+    EXPECT_EQ(co_await failure_of(from_store.open(served.time)), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(from_store.open(served.before)), std::nullopt);
+  });
 }
 
 TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdOrEveryHostHasSpoken) {

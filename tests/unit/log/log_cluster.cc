@@ -39,7 +39,7 @@ Task<> LogCluster::start(NodeName name) {
                                    node.rpc,
                                    node.server,
                                    record_memory,
-                                   {},
+                                   bucket_of ? std::optional(bucket_of(name)) : std::nullopt,
                                    &host.disk,
                                    host.boot});
     node.server.start(node.network->listen(name + ":1"));

@@ -59,7 +59,8 @@ class LogCluster {
   Task<size_t> drain(std::string group = "g", size_t max_bytes = SIZE_MAX);
 
   sim::World& world;
-  uint64_t record_memory = 0;  // Of nodes that start from now on.
+  uint64_t record_memory = 0;                        // Of nodes that start from now on.
+  std::function<Bucket(const NodeName&)> bucket_of;  // The same. Without it they have no store.
   sim::SimNetwork network{world};
   sim::SimKv etcd{world};
   std::unique_ptr<Kv> kv = etcd.attach("admin");
