@@ -1,6 +1,6 @@
 # Only the node that made a change can miss it
 
-**Found by** a model, by reading its own [fix](etcd-override-is-unchecked.md#what-is-left). **State:** fixed in part.
+**Found by** a model, by reading its own [fix](etcd-override-is-unchecked.md#what-is-left). **State:** fixed, but for [a limit](#checked-by-a-model-reader).
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Each node already read its own mark every second. It now lists all the marks, an
 
 It costs each node one listing a second, with a key for each node, and at most one synced page a second.
 
-## What is left
+## What that left
 
 Changes that no returning node has seen: all the lost ones were made in the last second, or while the other nodes were down. If the newest mark's owner returns on an old disk and writes first, it can also cover the loss.
 
@@ -31,7 +31,7 @@ In the case, the other nodes are down from before the change. Every disk that re
 
 ## Tests
 
-`test_a_node_misses_the_change_of_one_that_is_gone_and_status_says_so`. `tests/known_issues/loss/etcd-override-is-unchecked-without-the-node.py` shows what is left.
+`test_a_node_misses_the_change_of_one_that_is_gone_and_status_says_so`.
 
 ## Why no design could mend the rest
 
@@ -56,4 +56,27 @@ A node that has seen the change, but is still down, is the same: nobody can tell
 It does not cover a working store, which the case has. Take a design in which each node copies its mark to the bucket after it commits, and a node reads those marks before it uses an etcd that was started on an operator's word.
 No failover waits for the store, and the bucket then parts the two histories. If the store is down at that start, the node checks when it is back, as it does when a late node returns.
 
-Nor does it cover a node that used the change in its last second. Noting a revision before using it would mend that, as the proof grants. The row keeps those two.
+Nor does it cover a node that used the change in its last second. Noting a revision before using it would mend that, as the proof grants.
+
+## The second fix
+
+Both of that reader's designs are built.
+
+**Marks in the bucket.** After a commit, a node asks each member for a read. If one has not answered in 250 ms, it stores its mark in the bucket (`node/etcd/stored_marks.h`), and deletes its last one.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| When to store a mark | After every commit; once a second; only while a member lacks it | The last. One old disk cannot lose what every member has, and once a second would be 86,400 uploads a day for each node |
+| The notes of logs | | They store no mark. There are five a second, and they decide nothing unless the journals go back too |
+| One key for each node, or for each mark? | | For each mark, since an older write may land late. The key holds all of it, so one listing reads every node's. It has a tag, or the store's keys would be enough to stop the cluster for good |
+| Is a listing enough? | | We thought so, and the case still failed: the lab's listings are 30 s late. So the last mark's key is also the content of one object that all nodes overwrite. That one is prompt, and the listing is complete |
+| When to look | At every election; after 4 s without etcd | After 4 s, and at a node's start. An operator is asked only after 5 s without a quorum, and an election must not wait for the store. The listing runs during the outage, so etcd's return seldom waits for it |
+| A store that is down, or a late listing | | The node waits 2 s at most, and lists again at growing intervals. It stops the cluster when it finds out |
+
+**A row is noted before it is used.** A node writes the key and revision of the newest row that it has read to `etcd.read`, unless a mark on its disk covers that. As after a commit, it waits up to 100 ms for the disk.
+Listing the marks before each such row would need no third file, but in a large failover every node would then list them without a pause.
+
+etcd has forgotten that row if the key is older, or if its history at that revision lacks it. The history is compacted 30 s after etcd starts, so a node that comes later sees only an older key. That is a node that was down, which the limit counts as gone.
+Erasures are not noted in this way, only by the marks. A lost one brings a key back, and loses no write, pin or revocation.
+
+`test_the_bucket_shows_a_lost_change_that_no_returning_node_has_seen` and `test_a_node_misses_a_change_that_it_read_in_its_last_instant` test them, and [the case](../../tests/known_issues/fixed/etcd-override-is-unchecked-without-the-node.py) passes.

@@ -84,6 +84,26 @@ class EtcdTest : public testing::Test {
       file.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(words[0] ^ 1));
   }
 
+  // The first member starts again without any row of `key`.
+  Task<> lose_rows(std::string key) {
+    for (const std::string later : {"the next commit", "the one after it"}) {
+      co_await put("later", later);
+      while (read_database(0).find(later) == std::string::npos) co_await sleep_for(50ms);
+    }
+    members_[0].reset();
+    rot(0, key);
+    start_member(0);
+    while (!(co_await etcd_->silent_members()).empty()) co_await sleep_for(50ms);
+    while (co_await error_of(Etcd(options()).require_every_member())) co_await sleep_for(50ms);
+  }
+
+  // A client that asks that member first.
+  EtcdOptions beginning_with(size_t member) const {
+    EtcdOptions chosen = options();
+    std::ranges::rotate(chosen.endpoints, chosen.endpoints.begin() + static_cast<ptrdiff_t>(member));
+    return chosen;
+  }
+
   EventLoop loop_;
   TemporaryFolder folder_;
   KeyPair authority_ = create_authority("etcd");
@@ -115,10 +135,11 @@ TEST_F(EtcdTest, CommitsOnlyWhatIsExpected) {
     EXPECT_EQ(entry.value, text({"\0\1", 2}));
     EXPECT_EQ(entry.revision, first);
     EXPECT_TRUE((co_await etcd_->get("empty")).value().value.empty());
-    EXPECT_EQ(co_await etcd_->commit({.expect = {{key, first}}}), first);
+    EXPECT_EQ(co_await etcd_->commit({.expect = {{key, first}}}), first + 2);  // Each has a receipt.
+    EXPECT_EQ((co_await etcd_->get(key)).value().revision, first);
     EXPECT_FALSE(co_await etcd_->commit({.expect = {{key, first + 1}}, .changes = {{key, std::nullopt}}}));
     EXPECT_EQ(co_await etcd_->commit({.expect = {{key, first}}, .changes = {{key, std::nullopt}}}),
-              first + 1);
+              first + 4);
     EXPECT_FALSE(co_await etcd_->get(key));
     co_await put("large", std::string(kMiB, 'x'));
     EXPECT_EQ((co_await etcd_->get("large")).value().value.size(), kMiB);
@@ -170,7 +191,8 @@ TEST_F(EtcdTest, AValueThatHasLostItsSealOnOneMemberIsNotSealedAgain) {
     EtcdOptions only_first = options();
     only_first.endpoints.resize(1);
     Etcd damaged(only_first);
-    while ((co_await damaged.get("key")).value().value == text("precious")) {
+    const auto sound = co_await etcd_->digest(clients_[1].address(), revision);
+    while ((co_await etcd_->digest(clients_[0].address(), revision)).value_or(*sound) == sound) {
       co_await put("later", "");
       co_await sleep_for(150ms);
       rot(0, seal_value(options().prefix + "key", "precious"));
@@ -186,27 +208,82 @@ TEST_F(EtcdTest, AValueThatHasLostItsSealOnOneMemberIsNotSealedAgain) {
   });
 }
 
-TEST_F(EtcdTest, AMarkIsForgottenOnlyIfTwoMembersLackIt) {
+TEST_F(EtcdTest, AChangeIsForgottenOnlyIfTwoMembersLackIt) {
   start(3);
   loop_.run([&]() -> Task<> {
     const Revision revision = co_await put("precious-mark", "");
-    const auto sound = co_await etcd_->digest(clients_[0].address(), revision);
-    while (co_await etcd_->digest(clients_[0].address(), revision) == sound) {
-      co_await put("later", "");
-      co_await sleep_for(150ms);
-      rot(0, "precious-mark");
-    }
-    const auto agreed_on = [&](Revision least) -> Task<Etcd::Standing> {
-      while (true) {
-        try {
-          const Etcd::Standing standing = co_await etcd_->ask_members({"precious-mark", "", least});
-          if (standing != Etcd::Standing::kDisputed) co_return standing;
-        } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a busy member may miss its turn.
-        }
-      }
+    co_await lose_rows("precious-mark");
+    const auto is_forgotten = [&](std::string key, Revision given) -> Task<bool> {
+      co_return co_await Etcd(options()).has_forgotten(std::move(key), given);
     };
-    EXPECT_EQ(co_await agreed_on(revision), Etcd::Standing::kThere);
-    EXPECT_EQ(co_await agreed_on({revision.value + 1}), Etcd::Standing::kForgotten);
+    EXPECT_FALSE(co_await is_forgotten("precious-mark", revision));
+    EXPECT_TRUE(co_await is_forgotten("precious-mark", revision + 1));
+    EXPECT_TRUE(co_await is_forgotten("never made", revision));
+    EXPECT_TRUE(co_await is_forgotten("never made", revision + 1000));
+
+    const Revision erased = co_await put("erased", "");
+    const Revision last = (co_await etcd_->commit({.changes = {{"erased", std::nullopt}}})).value();
+    EXPECT_FALSE(co_await is_forgotten("erased", erased));
+    HttpClient http({authority_.certificate, node_.certificate, node_.key});
+    co_await http.send({.method = "POST",
+                        .url = "https://" + clients_[0].address() + "/v3/kv/compaction",
+                        .body = {text(fmt::format(R"({{"revision": {}}})", last))}});
+    EXPECT_FALSE(co_await is_forgotten("erased", erased));
+  });
+}
+
+TEST_F(EtcdTest, ARowThatOneMemberHasLostIsStillReadListedAndWatched) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    const Revision before = co_await put("w/first", "");
+    const Revision revision = co_await put("w/precious", "value");
+    co_await put("w/last", "");
+    co_await lose_rows("w/precious");
+    for (size_t first = 0; first < 3; ++first) {
+      SCOPED_TRACE(first);
+      EXPECT_EQ((co_await Etcd(beginning_with(first)).get("w/precious")).value_or(KvEntry{}).revision,
+                revision);
+      EXPECT_EQ((co_await Etcd(beginning_with(first)).list("w/")).entries.size(), 3U);
+      Etcd together(beginning_with(first));
+      co_await parallel_for(9, 9, [&](size_t call) -> Task<> {
+        EXPECT_EQ((co_await together.get(call == 8 ? "w/precious" : std::to_string(call))).has_value(),
+                  call == 8);
+      });
+      Etcd watching(beginning_with(first));
+      const auto watch = watching.watch("w/", before);
+      EXPECT_EQ((co_await watch->next()).at(0).key, "w/precious");
+    }
+
+    EtcdOptions only_first = options();
+    only_first.endpoints.resize(1);
+    EXPECT_TRUE(co_await Etcd(only_first).get("w/precious"));
+
+    members_[2].reset();
+    co_await until_available();
+    EXPECT_EQ(co_await failure_of(Etcd(options()).get("w/precious")), ErrorCode::kUnavailable);
+  });
+}
+
+TEST_F(EtcdTest, NoCommitHasTheOutcomeThatOnlyADamagedMemberCameTo) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    std::vector<Revision> revisions;
+    for (size_t index = 0; index < 4; ++index)
+      revisions.push_back(co_await put(fmt::format("precious-{}", index), ""));
+    co_await lose_rows("precious");
+    for (size_t index = 0; index < revisions.size(); ++index) {
+      SCOPED_TRACE(index);
+      const bool is_expected = index % 2 == 1;
+      const std::string key = fmt::format("precious-{}", index);
+      Etcd client(options());
+      if (index < 2) client.mark().key = "mark";
+      const KvTransaction change{.expect = {{key, is_expected ? revisions[index] : Revision{}}},
+                                 .changes = {{key, text("changed")}}};
+      EXPECT_EQ(co_await failure_of(client.commit(change)), ErrorCode::kUnavailable);
+      EXPECT_EQ((co_await client.get(key)).value().value, text(is_expected ? "changed" : ""));
+      EXPECT_TRUE(
+          co_await client.commit({.expect = {{key + "-new", {}}}, .changes = {{key + "-new", text("")}}}));
+    }
   });
 }
 

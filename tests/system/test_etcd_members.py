@@ -1,6 +1,7 @@
 """etcd members come back on their own, an old or an empty disk, and no change is lost."""
 
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -335,6 +336,75 @@ def test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operato
     assert groups_in_etcd(lab) == ["last", "next"]
 
 
+def stored_marks(lab):
+    return list((lab.data_dir(lab.names("store")[0]) / "objects/varve/etcd-marks").glob("*"))
+
+
+def forget_stored_marks(lab):
+    """As if the store had been down."""
+    for mark in stored_marks(lab):
+        mark.unlink()
+
+
+def forget_on_disk(lab, node, *kinds):
+    for kind in kinds:
+        (lab.data_dir(node) / f"journal/etcd.{kind}").unlink(missing_ok=True)
+
+
+def last_change_of(lab, key):
+    identity(lab, "etcd1")
+    return int(Etcd(lab).call("range", key=b64encode(key).decode())["kvs"][0]["mod_revision"])
+
+
+@pytest.mark.parametrize("is_store_late", [False, True])
+def test_the_bucket_shows_a_lost_change_that_no_returning_node_has_seen(lab, is_store_late):
+    lab.kill("etcd3", "node2", "node3")
+    old = copy_disk(lab, "etcd2")
+    lab.create_group("forgotten")
+    change = last_change_of(lab, b"varve/groups/forgotten")
+
+    def is_stored():
+        newest = [mark for mark in stored_marks(lab) if mark.name == "newest+object"]
+        named = newest and re.search(rb"-([0-9a-f]{16})-[0-9a-f]{24}", newest[0].read_bytes())
+        return named and int(named[1], 16) >= change
+
+    wait_until(is_stored, "the mark")
+    stores = lab.names("store") if is_store_late else []
+    lab.kill("etcd1", "etcd2", "node1", *stores)
+    swap_disk(lab, "etcd2", old)
+    start_at_the_operators_word(lab, "etcd2", "etcd3")
+    log, command = lab.fresh_path("node2"), (VARVE, "node", "--config", lab.process("node2")["config"])
+    with Background(*command, log=log, env=lab.env):
+        if is_store_late:
+            wait_until(lambda: "is ready" in log.read_text(), "the node to go on without the store")
+            lab.start(*stores)
+        wait_until(lambda: "has forgotten" in log.read_text(), "a refusal")
+        assert is_store_late or "is ready" not in log.read_text()
+
+
+def test_a_node_misses_a_change_that_it_read_in_its_last_instant(lab):
+    lab.kill("etcd3", "node2", "node3")
+    old = copy_disk(lab, "etcd2")
+    lab.start("node2")
+    noted = lab.data_dir("node2") / "journal/etcd.read"
+    lab.kill("node1")
+    key = b64encode(b"varve/node-list/node3").decode()
+
+    def has_noted_a_new_row():
+        Etcd(lab).call("put", key=key, value=Etcd(lab).call("range", key=key)["kvs"][0]["value"])
+        return noted.exists() and b"node-list/node3" in noted.read_bytes()
+
+    wait_until(has_noted_a_new_row, "node2 to note what it reads")
+    lab.kill("etcd1", "etcd2", "node2")
+    swap_disk(lab, "etcd2", old)
+    forget_on_disk(lab, "node2", "mark", "witnessed")
+    forget_stored_marks(lab)
+    start_at_the_operators_word(lab, "etcd2", "etcd3")
+    log, command = lab.fresh_path("node2"), (VARVE, "node", "--config", lab.process("node2")["config"])
+    with Background(*command, log=log, env=lab.env):
+        wait_until(lambda: "has forgotten" in log.read_text(), "a refusal")
+
+
 def test_no_node_uses_an_etcd_that_a_wrong_word_took_back_even_if_others_have_written_since(lab):
     lab.kill("etcd3")
     old = copy_disk(lab, "etcd2")
@@ -343,8 +413,8 @@ def test_no_node_uses_an_etcd_that_a_wrong_word_took_back_even_if_others_have_wr
     lab.kill("etcd1", "etcd2", "node1")
     swap_disk(lab, "etcd2", old)
     for node in ("node2", "node3"):
-        (lab.data_dir(node) / "journal/etcd.mark").unlink()
-        (lab.data_dir(node) / "journal/etcd.witnessed").unlink(missing_ok=True)
+        forget_on_disk(lab, node, "mark", "witnessed", "read")
+    forget_stored_marks(lab)
     start_at_the_operators_word(lab, "etcd2", "etcd3")
     lab.start_together("node2", "node3")
     for number in range(20):
@@ -373,7 +443,8 @@ def test_a_node_misses_the_change_of_one_that_is_gone_and_status_says_so(lab):
     wait_until(lambda: witnessed.exists() and b"marks/" in witnessed.read_bytes(), "node2 to see the change")
     lab.kill("etcd1", "etcd2", "node1", "node2")
     swap_disk(lab, "etcd2", old)
-    (lab.data_dir("node2") / "journal/etcd.mark").unlink(missing_ok=True)  # As if it had changed nothing.
+    forget_on_disk(lab, "node2", "mark", "read")  # So that only the mark which it has seen can tell.
+    forget_stored_marks(lab)
     start_at_the_operators_word(lab, "etcd2", "etcd3")
     lab.start_together("node3")
     wait_until(lambda: lab.varve("group", "list", expect=None).returncode == 0, "node3 to use that etcd")

@@ -9,6 +9,7 @@
 #include "base/util/error.h"
 #include "clients/etcd/etcd_batches.h"
 #include "clients/etcd/etcd_json.h"
+#include "clients/etcd/etcd_watch.h"
 
 namespace varve {
 namespace {
@@ -24,19 +25,6 @@ constexpr size_t kPageBytes = 512 * kKiB;
 constexpr Duration kTimeForPage = 5s;
 constexpr size_t kSealedAtOnce = 16;
 
-// etcd leaves out the notice of progress that follows a change, so a sound watch has two or three silences in
-// a row.
-constexpr Duration kSilence = Etcd::kWatchProgressEvery;
-constexpr int kSilencesOfADeadWatch = 6;
-
-// The first key after all those that start with `prefix`. To etcd, a zero byte means "no end".
-std::string end_of(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (prefix.empty()) return {'\0'};
-  ++prefix.back();
-  return prefix;
-}
-
 std::vector<EtcdMember> members_of(const Json& reply) {
   std::vector<EtcdMember> members;
   for (const Json& member : items(reply, "members")) {
@@ -46,64 +34,6 @@ std::vector<EtcdMember> members_of(const Json& reply) {
 }
 
 }  // namespace
-
-// It starts one revision early. Debian 12's etcd lets a watch start at the revision of a compaction, and then
-// leaves out a deletion made in it.
-class Etcd::Watch : public KvWatch {
- public:
-  Watch(Gateway& gateway, size_t prefix_size, const std::string& from, Revision after)
-      : gateway_(gateway),
-        prefix_size_(prefix_size),
-        after_(after),
-        stream_(gateway.open(member_, "watch",
-                             {{"create_request",
-                               {{"key", to_base64(from)},
-                                {"range_end", to_base64(end_of(from))},
-                                {"progress_notify", true},
-                                {"start_revision", std::max<uint64_t>(after.value, 1)}}}})) {}
-
-  Task<std::vector<KvChange>> next() override {
-    for (int silences = 0;;) {
-      if (const auto line = co_await stream_->read_line(kSilence)) {
-        if (auto changes = changes_in(*line); !changes.empty()) co_return changes;
-        silences = 0;
-      } else if (++silences > kSilencesOfADeadWatch) {
-        // That its member answers on other connections says nothing of this one.
-        throw Error(ErrorCode::kUnavailable, "a watch has gone silent, though its member of etcd answers");
-      }
-      // A member that has lost its quorum goes on sending notices of progress.
-      co_await gateway_.check_watched_member(member_);
-    }
-  }
-
- private:
-  std::vector<KvChange> changes_in(const std::string& line) const {
-    const Json message = Json::parse(line, nullptr, false);
-    if (!message.contains("result"))
-      throw Error(ErrorCode::kUnavailable, "etcd ended a watch: {:.200}", line);
-    const Json& result = message["result"];
-    if (flag(result, "canceled")) {
-      throw Error(ErrorCode::kUnavailable, "etcd has compacted the changes after revision {}", after_);
-    }
-    if (flag(result, "created") && revision_of(result) < after_) {
-      throw Error(ErrorCode::kUnavailable, "etcd has not reached revision {}", after_);
-    }
-    std::vector<KvChange> changes;
-    for (const Json& event : items(result, "events")) {
-      KvEntry entry = entry_of(part(event, "kv"), prefix_size_);
-      if (entry.revision <= after_) continue;
-      changes.push_back({std::move(entry.key), std::move(entry.value), entry.revision});
-      if (text(event, "type") == "DELETE") changes.back().value.reset();
-    }
-    return changes;
-  }
-
-  Gateway& gateway_;
-  size_t prefix_size_;
-  Revision after_;
-  size_t member_ = gateway_.member();
-  std::unique_ptr<HttpStream> stream_;
-};
 
 Etcd::Etcd(EtcdOptions options)
     : gateway_(std::make_unique<Gateway>(options)),
@@ -164,7 +94,7 @@ struct Etcd::Pages {
 
 Task<KvListing> Etcd::list(std::string prefix) {
   KvListing listing;
-  Pages pages(prefix_ + prefix, std::bind_front(&Gateway::read, gateway_.get(), "kv/range"));
+  Pages pages(prefix_ + prefix, std::bind_front(&Gateway::read, gateway_.get()));
   while (pages.has_more) {
     for (const Json& pair : co_await pages.next()) listing.entries.push_back(entry_of(pair, prefix_.size()));
   }
@@ -190,35 +120,40 @@ Task<std::optional<uint64_t>> Etcd::digest(Address member, Revision revision) {
 
 void Etcd::seal_values_but(std::set<std::string> keys) { batches_->seal_values_but(std::move(keys)); }
 
-// Damage can make a value seem to have no seal, and sealing it would spread that to the sound members.
 Task<> Etcd::seal_old_values() {
-  bool has_left_some = false;
-  Pages pages(prefix_, std::bind_front(&Gateway::read, gateway_.get(), "kv/range"));
+  Pages pages(prefix_, std::bind_front(&Gateway::read, gateway_.get()));
   while (pages.has_more) {
     const Json::array_t pairs = co_await pages.next();
     co_await parallel_for(pairs.size(), kSealedAtOnce, [&](size_t index) -> Task<> {
       if (seal_of(pairs[index]) != SealState::kAbsent) co_return;
       const KvEntry old = entry_of(pairs[index], prefix_.size());
       if (old.value.empty() || !batches_->seals(old.key)) co_return;
-      const auto is_alike = [&](const Json& pair) { return pair == pairs[index]; };
-      if ((co_await gateway_->poll(prefix_ + old.key, is_alike)).agreed == true) {
-        co_await commit({.expect = {{old.key, old.revision}}, .changes = {{old.key, old.value}}});
-      } else {
-        has_left_some = true;
-      }
+      co_await commit({.expect = {{old.key, old.revision}}, .changes = {{old.key, old.value}}});
     });
   }
-  if (has_left_some) throw Error(ErrorCode::kUnavailable, "etcd's members did not agree on some values");
 }
 
-Task<Etcd::Standing> Etcd::ask_members(EtcdMark mark) {
-  const auto has_it = [&](const Json& pair) {
-    return bytes(pair, "key") == prefix_ + mark.key && number(pair, "mod_revision") >= mark.revision.value;
-  };
-  const Gateway::Votes votes = co_await gateway_->poll(prefix_ + mark.key, has_it);
-  if (votes.agreed) co_return *votes.agreed ? Standing::kThere : Standing::kForgotten;
-  if (votes.right > 0) co_return Standing::kDisputed;
-  throw Error(ErrorCode::kUnavailable, "a member of etcd lacks a change, and no other has answered");
+Task<bool> Etcd::has_forgotten(std::string key, Revision revision) {
+  Json range{{"key", to_base64(prefix_ + key)}, {"keys_only", true}};
+  const Json present = co_await gateway_->read(range);
+  const Revision last = revision_of_key(present);
+  if (last == revision) co_return false;
+  if (revision_of(present) < revision || (last != Revision{} && last < revision)) co_return true;
+  range["revision"] = revision.value;
+  try {
+    co_await with_timeout(kTimeForPage, "asking etcd",
+                          gateway_->maintain(gateway_->member(), "kv/range", range));
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find("has been compacted") == std::string_view::npos) throw;
+    co_return false;
+  }
+  co_return revision_of_key(co_await gateway_->read(range)) != revision;
+}
+
+Task<> Etcd::require_every_member() {
+  const std::vector<size_t> members = gateway_->members();
+  co_await parallel_for(members.size(), members.size(),
+                        [&](size_t index) { return gateway_->probe_member(members[index]); });
 }
 
 EtcdMark& Etcd::mark() { return batches_->mark(); }
@@ -265,7 +200,7 @@ Task<bool> Etcd::reclaim_space() {
       spdlog::info("{}: {}", path, error.what());
     }
   };
-  const Revision newest = revision_of(co_await gateway_->read("kv/range", {{"key", to_base64(prefix_)}}));
+  const Revision newest = revision_of(co_await gateway_->read({{"key", to_base64(prefix_)}}));
   co_await attempt(gateway_->member(), "kv/compaction", {{"revision", newest.value}, {"physical", true}});
   for (const size_t member : gateway_->members())
     co_await attempt(member, "maintenance/defragment", Json::object());

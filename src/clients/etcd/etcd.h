@@ -1,5 +1,5 @@
 // A Kv on etcd 3.4 or later, through its JSON gateway. Use it on one event loop, and let it outlive its
-// calls and watches.
+// calls and watches. Rows, changes and the outcomes of commits count only once two members have given them.
 #pragma once
 
 #include <memory>
@@ -78,17 +78,18 @@ class Etcd : public Kv {
   void seal_values_but(std::set<std::string> keys);
 
   // Writes each value that should have a seal, and has none, once more. That moves its revision.
-  // Throws kUnavailable in the end if no two members gave one of them alike.
   Task<> seal_old_values();
 
-  // With a key, every commit moves the mark, or throws kUnavailable if it is older in etcd. Such a commit has
-  // room for two changes and expectations fewer.
+  // With a key, every commit moves the mark, or throws kUnavailable if it is older in etcd. Such a commit,
+  // like any with an expectation, has room for two changes and expectations fewer.
   EtcdMark& mark();
 
-  // What the members say of a mark, each by itself: one may be damaged, and no seal covers a revision.
-  // kDisputed if one has it, but no two agree. Throws kUnavailable if none has it, and no two agree.
-  enum class Standing : uint8_t { kThere, kDisputed, kForgotten };
-  Task<Standing> ask_members(EtcdMark mark);
+  // Whether etcd lacks a change of `key` that it once gave. It says no if it cannot tell any more: the key
+  // has been changed or is absent, and that revision is compacted.
+  Task<bool> has_forgotten(std::string key, Revision revision);
+
+  // Throws kUnavailable unless each member has every change that was made before the call.
+  Task<> require_every_member();
 
   Task<> put_without_mark(std::string key);  // With an empty value.
 

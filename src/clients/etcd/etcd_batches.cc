@@ -18,6 +18,9 @@ constexpr size_t kWorthALogEntry = 3;  // Keys. See read_together().
 constexpr size_t kLargestReply = 2 * kMiB;
 constexpr Duration kReadAloneFor = 1min;
 
+// A node has its mark instead.
+constexpr auto kReceiptKey = "etcd/receipt";
+
 bool changes_key(const KvTransaction& transaction, const std::string& key) {
   return std::ranges::count(transaction.changes, key, &KvChange::key) > 0;
 }
@@ -75,16 +78,39 @@ Etcd::Batches::Batches(Gateway& gateway, std::string prefix)
 
 // etcd 3.5.0 to 3.5.6 crashes if a client leaves during a transaction that only reads. One that is nested in
 // another goes through its log, where the client no longer matters.
+// Where two members differ, the reply is left null.
 Task<Json::array_t> Etcd::Batches::read_together(Json::array_t ranges) {
   const size_t count = ranges.size();
   try {
-    const Json reply =
-        co_await gateway_.read("kv/txn", join("txn", Json::array_t(1, join("range", std::move(ranges)))));
-    co_return split("range", split("txn", reply, 1).front(), count);
+    const Json request = join("txn", Json::array_t(1, join("range", std::move(ranges))));
+    const std::vector<Json> replies = co_await gateway_.read_from_two("kv/txn", request);
+    Json::array_t parts = split("range", split("txn", replies.front(), 1).front(), count);
+    const Json::array_t others = split("range", split("txn", replies.back(), 1).front(), count);
+    for (size_t index = 0; index < count; ++index) {
+      if (has_broken_seal(parts[index]) || !have_same_rows(parts[index], others[index]))
+        parts[index] = nullptr;
+    }
+    co_return parts;
   } catch (const Error&) {  // The values may be large, or etcd full.
     reads_alone_until_ = now() + kReadAloneFor;
     throw;
   }
+}
+
+// The replies are of no one revision, unless the ranges name it.
+Task<Json::array_t> Etcd::Batches::read_all(Json::array_t ranges) {
+  Json::array_t replies;
+  for (size_t first = 0; first < ranges.size(); first += kMostInBatch) {
+    const auto some = std::span(ranges).subspan(first, std::min(kMostInBatch, ranges.size() - first));
+    Json::array_t parts(some.size());
+    if (some.size() >= kWorthALogEntry && now() >= reads_alone_until_)
+      parts = co_await read_together({some.begin(), some.end()});
+    co_await parallel_for(some.size(), some.size(), [&](size_t index) -> Task<> {
+      if (parts[index].is_null()) parts[index] = co_await gateway_.read(some[index]);
+    });
+    std::ranges::move(parts, std::back_inserter(replies));
+  }
+  co_return replies;
 }
 
 Task<std::vector<std::optional<KvEntry>>> Etcd::Batches::get_all(const std::vector<std::string>& keys) {
@@ -92,14 +118,7 @@ Task<std::vector<std::optional<KvEntry>>> Etcd::Batches::get_all(const std::vect
   for (const std::string& key : keys) found[key];
   Json::array_t ranges;
   for (const auto& [key, entry] : found) ranges.push_back({{"key", to_base64(prefix_ + std::string(key))}});
-  Json::array_t replies(ranges.size());
-  if (ranges.size() >= kWorthALogEntry) {
-    replies = co_await read_together(std::move(ranges));
-  } else {
-    co_await parallel_for(ranges.size(), ranges.size(), [&](size_t index) -> Task<> {
-      replies[index] = co_await gateway_.read("kv/range", ranges[index]);
-    });
-  }
+  const Json::array_t replies = co_await read_all(std::move(ranges));
   size_t size = 0;
   for (auto reply = replies.begin(); auto& [key, entry] : found) {
     for (const Json& pair : items(*reply++, "kvs"))
@@ -131,33 +150,70 @@ Json Etcd::Batches::request_for(const KvTransaction& transaction) const {
   return request;
 }
 
-// `request` is a transaction without conditions.
-Task<Json> Etcd::Batches::write_with_mark(Json request) {
-  const std::string key = to_base64(prefix_ + mark_.key);
-  request["success"].push_back({{"request_put", {{"key", key}}}});
-  if (mark_.revision != Revision{}) {
-    request["compare"].push_back(
-        {{"key", key}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", mark_.revision.value - 1}});
+// Each member judges the expectations by its own database, so a damaged one may come to another outcome, and
+// count its revisions differently. The receipt shows which revision the request has on the others.
+Task<> Etcd::Batches::confirm(const std::vector<KvTransaction>& transactions, const Json::array_t& outcomes,
+                              const KvEntry& receipt) {
+  using Claims = std::vector<std::pair<std::string, Revision>>;
+  Json::array_t ranges{{{"key", to_base64(prefix_ + receipt.key)}, {"revision", receipt.revision.value}}};
+  std::vector<Claims> claims;  // Those of a transaction all hold if, and only if, it has succeeded.
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    const auto& [expect, changes] = transactions[index];
+    const auto put =
+        std::ranges::find_if(changes, [](const KvChange& each) { return each.value.has_value(); });
+    const bool shows = flag(outcomes[index], "succeeded") && !expect.empty() && put != changes.end();
+    for (const auto& [key, revision] :
+         claims.emplace_back(shows ? Claims{{put->key, receipt.revision}} : expect)) {
+      const uint64_t at = receipt.revision.value - (shows ? 0 : 1);
+      ranges.push_back({{"key", to_base64(prefix_ + key)}, {"revision", at}, {"keys_only", true}});
+    }
   }
-  Json reply = co_await gateway_.write("kv/txn", std::move(request));
-  if (!flag(reply, "succeeded")) throw Error(ErrorCode::kUnavailable, "etcd lacks this node's last change");
-  if (std::exchange(mark_.cluster_id, gateway_.cluster_id()) != gateway_.cluster_id()) mark_.revision = {};
-  mark_.revision = std::max(mark_.revision, revision_of(reply));
-  co_return reply;
+  const Json::array_t replies = co_await read_all(std::move(ranges));
+  auto reply = replies.begin();
+  bool agree = std::ranges::any_of(items(*reply++, "kvs"), [&](const Json& pair) {
+    const KvEntry stored = entry_of(pair, prefix_.size());
+    return stored.value == receipt.value && stored.revision == receipt.revision;
+  });
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    bool all_hold = true;
+    for (const auto& [key, revision] : claims[index]) {
+      if (revision_of_key(*reply++) != revision) all_hold = false;
+    }
+    agree = agree && all_hold == flag(outcomes[index], "succeeded");
+  }
+  if (!agree) throw Error(ErrorCode::kUnavailable, "etcd's members differ on the outcome of a change");
 }
 
 Task<std::vector<std::optional<Revision>>> Etcd::Batches::commit_all(
     const std::vector<KvTransaction>& transactions) {
   Json::array_t requests;
   for (const KvTransaction& transaction : transactions) requests.push_back(request_for(transaction));
-  const bool is_alone = transactions.size() == 1 && mark_.key.empty();
-  Json request = is_alone ? std::move(requests.front()) : join("txn", std::move(requests));
-  Task<Json> sending =
-      mark_.key.empty() ? gateway_.write("kv/txn", std::move(request)) : write_with_mark(std::move(request));
-  const Json reply = co_await std::move(sending);
+  const bool has_mark = !mark_.key.empty();
+  if (!has_mark && transactions.size() == 1 && transactions.front().expect.empty())
+    co_return std::vector{std::optional(revision_of(co_await gateway_.write("kv/txn", requests.front())))};
+
+  KvEntry receipt{has_mark ? mark_.key : kReceiptKey, Bytes(fmt::format("{:016x}", runtime().random()))};
+  Json request = join("txn", std::move(requests));
+  request["success"].push_back(request_for({.changes = {{receipt.key, receipt.value}}})["success"].front());
+  if (mark_.revision != Revision{}) {
+    request["compare"].push_back({{"key", to_base64(prefix_ + mark_.key)},
+                                  {"target", "MOD"},
+                                  {"result", "GREATER"},
+                                  {"mod_revision", mark_.revision.value - 1}});
+  }
+  const Json reply = co_await gateway_.write("kv/txn", std::move(request));
+  if (!flag(reply, "succeeded")) throw Error(ErrorCode::kUnavailable, "etcd lacks this node's last change");
+  const std::string cluster_id = gateway_.cluster_id();
+  const Json::array_t outcomes = split("txn", reply, transactions.size());
+  receipt.revision = revision_of(reply);
+  co_await confirm(transactions, outcomes, receipt);
+  if (has_mark) {
+    if (std::exchange(mark_.cluster_id, cluster_id) != cluster_id) mark_.revision = {};
+    mark_.revision = std::max(mark_.revision, receipt.revision);
+  }
   std::vector<std::optional<Revision>> revisions;
-  for (const Json& each : is_alone ? Json::array_t(1, reply) : split("txn", reply, transactions.size()))
-    revisions.push_back(flag(each, "succeeded") ? std::optional(revision_of(reply)) : std::nullopt);
+  for (const Json& each : outcomes)
+    revisions.push_back(flag(each, "succeeded") ? std::optional(receipt.revision) : std::nullopt);
   co_return revisions;
 }
 

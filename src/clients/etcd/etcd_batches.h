@@ -23,8 +23,10 @@ class Etcd::Batches {
 
  private:
   nlohmann::json request_for(const KvTransaction& transaction) const;
-  Task<nlohmann::json> write_with_mark(nlohmann::json request);
   Task<nlohmann::json::array_t> read_together(nlohmann::json::array_t ranges);
+  Task<nlohmann::json::array_t> read_all(nlohmann::json::array_t ranges);
+  Task<> confirm(const std::vector<KvTransaction>& transactions, const nlohmann::json::array_t& outcomes,
+                 const KvEntry& receipt);
   Task<std::vector<std::optional<KvEntry>>> get_all(const std::vector<std::string>& keys);
   Task<std::vector<std::optional<Revision>>> commit_all(const std::vector<KvTransaction>& transactions);
 

@@ -4,7 +4,6 @@
 
 #include "base/util/base64.h"
 #include "base/util/defer.h"
-#include "clients/etcd/etcd_json.h"
 
 namespace varve {
 namespace {
@@ -17,7 +16,6 @@ constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
-constexpr Duration kTimeForVote = 2s;
 constexpr const char* kRange = "kv/range";
 
 // With this header, a member without a leader refuses calls at once, and ends its watches.
@@ -97,20 +95,21 @@ Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
   }
   cluster_id_ = cluster_id;
   members_[member].answered = now();
+  members_[member].id = reply["header"].value("member_id", Json()).dump();
   term_ = reply["header"].value("raft_term", Json());
   return reply;
 }
 
 Duration Etcd::Gateway::head_start() const { return std::max(kHeadStart, 3 * usual_); }
 
-Task<Json> Etcd::Gateway::ask(size_t member, const std::string& path, const Json& request) {
+Task<Etcd::Gateway::Answer> Etcd::Gateway::ask(size_t member, const std::string& path, const Json& request) {
   const auto [asked, term] = std::pair(now(), term_);
   const HttpResponse response = co_await http_.send(request_to(member, path, request));
   if (response.outcome == HttpOutcome::kNotSent || response.outcome == HttpOutcome::kUntrusted)
     members_[member].unreachable = now();
   Json reply = parse(member, response);
   if (term == term_) usual_ += (std::min<Duration>(now() - asked, 2 * head_start()) - usual_) / 4;
-  co_return reply;
+  co_return Answer{member, std::move(reply)};
 }
 
 // It outlives the calls that wait for it, so that a handshake which is slow is not begun again.
@@ -146,7 +145,7 @@ Task<> Etcd::Gateway::search() {
   }
 }
 
-Task<Json> Etcd::Gateway::give_up_when_passed(size_t member) {
+Task<Etcd::Gateway::Answer> Etcd::Gateway::give_up_when_passed(size_t member) {
   const Json term = term_;
   for (int round = 0; round < kHeadStartsToBeSilent && member_ == member && term == term_; ++round) {
     co_await sleep_for(head_start());
@@ -155,8 +154,7 @@ Task<Json> Etcd::Gateway::give_up_when_passed(size_t member) {
   throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
 }
 
-Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& request) {
-  const auto turn = co_await reads_.acquire();
+Task<Etcd::Gateway::Answer> Etcd::Gateway::keep_reading(const std::string& path, const Json& request) {
   for (Duration pause{};; pause = std::clamp(2 * pause, kShortestPause, kLongestPause)) {
     if (lost_at_) co_await search();
     const size_t member = member_;
@@ -170,66 +168,23 @@ Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& requ
   }
 }
 
-Task<Json> Etcd::Gateway::read(std::string path, Json request) {
-  const auto give_up = [this]() -> Task<Json> {
-    co_await sleep_for(patience_);
-    throw lost_at_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
+Task<> Etcd::Gateway::choose_member() {
+  const auto choose = [this]() -> Task<Answer> {
+    const auto turn = co_await reads_.acquire();
+    co_return co_await keep_reading(kRange, probe());
   };
-  Json reply = co_await race(keep_reading(path, request), give_up());
-  if (etcd_json::has_broken_seal(reply)) reply = co_await read_past_damage(path, request);
-  co_return reply;
+  co_await race(choose(), give_up<Answer>());
 }
 
-Task<Json> Etcd::Gateway::read_past_damage(const std::string& path, const Json& request) {
-  const std::vector<size_t> members = used_;
-  for (const size_t member : members) {
-    try {
-      Json reply =
-          co_await with_timeout(patience_ / std::ssize(members), "asking etcd", ask(member, path, request));
-      if (!etcd_json::has_broken_seal(reply)) {
-        member_ = member;
-        co_return reply;
-      }
-      spdlog::warn("etcd at {} has a damaged value: a restart mends that member", endpoints_[member]);
-    } catch (const Error& error) {
-      spdlog::debug("{}", error.what());
-    }
-  }
-  throw Error(ErrorCode::kUnavailable, "a value is damaged on every member of etcd that answers");
+bool Etcd::Gateway::is_same_member(size_t one, size_t other) const {
+  return one == other || (!members_[one].id.empty() && members_[one].id == members_[other].id);
 }
 
-Task<Etcd::Gateway::Votes> Etcd::Gateway::poll(std::string key, std::function<bool(const Json&)> is_right) {
-  std::vector<size_t> members = used_;
-  std::ranges::stable_sort(members, std::greater(), [&](size_t member) { return members_[member].answered; });
-  const Json request{{"key", to_base64(key)}};
-  const std::string cluster = cluster_id_;
-  Votes votes;
-  std::set<std::string> voters;  // One member may have two addresses.
-  std::set<size_t> mistaken;
-  std::optional<size_t> sound;
-  for (const size_t member : members) {
-    try {
-      const Json reply =
-          co_await with_timeout(kTimeForVote, "asking etcd", maintain(member, kRange, request));
-      const Json header = etcd_json::part(reply, "header");
-      if (header.value("cluster_id", Json()).dump() != cluster) continue;
-      if (!voters.insert(etcd_json::text(header, "member_id")).second) continue;
-      const Json::array_t pairs = etcd_json::items(reply, "kvs");
-      const bool is_so = is_right(pairs.empty() ? Json::object() : pairs.front());
-      if (is_so) sound = member;
-      if (!is_so) mistaken.insert(member);
-      if (++(is_so ? votes.right : votes.wrong) < std::min<size_t>(2, members.size())) continue;
-      votes.agreed = is_so;
-      break;
-    } catch (const Error& error) {
-      spdlog::debug("{}", error.what());
-    }
-  }
-  if (sound && votes.agreed != false && mistaken.contains(member_)) member_ = *sound;
-  co_return votes;
+Task<bool> Etcd::Gateway::has_second_member() {
+  if (is_alone()) co_return false;
+  if (second_ && second_ != member_ && now() - members_[*second_].answered < kFreshForWrite) co_return true;
+  co_return (co_await read_from_two(kRange, probe())).size() > 1;
 }
-
-Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
 
 // A member passes a change to the leader once, and if that has died it says nothing for five seconds.
 Task<HttpResponse> Etcd::Gateway::give_up_when_stranded(size_t member) {
@@ -275,10 +230,13 @@ std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string
   return http_.open(std::move(call));
 }
 
-Task<> Etcd::Gateway::check_member(size_t member) {
-  if (now() - members_[member].answered < kFreshForWatch) co_return;
+Task<> Etcd::Gateway::probe_member(size_t member) {
   parse(member, co_await with_timeout(kFreshForWatch, "asking etcd",
                                       http_.send(request_to(member, kRange, probe()))));
+}
+
+Task<> Etcd::Gateway::check_member(size_t member) {
+  if (now() - members_[member].answered >= kFreshForWatch) co_await probe_member(member);
 }
 
 Task<> Etcd::Gateway::check_watched_member(size_t member) {

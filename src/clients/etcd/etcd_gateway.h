@@ -15,24 +15,18 @@ class Etcd::Gateway {
 
   explicit Gateway(EtcdOptions options);
 
-  // For a call that is safe to repeat. A member that is slow to answer is raced against the others,
-  // and one that answers with a broken seal is passed over.
-  Task<Json> read(std::string path, Json request);
+  // A range, as two members give it: see etcd_opinions.h. A member that is slow to answer is raced against
+  // the others.
+  Task<Json> read(Json range);
+
+  // For any other call that is safe to repeat: the replies of two members, or of the only one.
+  Task<std::vector<Json>> read_from_two(std::string path, Json request);
 
   // For one that is not: it reaches one member at most.
   Task<Json> write(std::string path, Json request);
 
   // For one that may take a minute, to that very member.
   Task<Json> maintain(size_t member, std::string path, Json request);
-
-  // Asks one member after another for `key`, until two agree on whether its pair `is_right`, or the only one
-  // has answered. The pair is empty if the key is absent. Later calls go to a member where it was right.
-  struct Votes {
-    size_t right = 0;
-    size_t wrong = 0;
-    std::optional<bool> agreed;
-  };
-  Task<Votes> poll(std::string key, std::function<bool(const Json&)> is_right);
 
   void use_endpoints(const std::vector<Address>& endpoints);
   std::vector<size_t> members() const { return used_; }
@@ -44,10 +38,22 @@ class Etcd::Gateway {
 
   // The member that last answered a read.
   size_t member() const { return member_; }
+
+  // All that may give a second answer, the best first.
+  std::vector<size_t> others() const;
+  bool is_same_member(size_t one, size_t other) const;
+  Task<bool> has_second_member();
+
+  // How long a member may be silent before another is asked.
+  Duration head_start() const;
+
   std::unique_ptr<HttpStream> open(size_t member, const std::string& path, const Json& request);
 
   // Finds a member that has a quorum and is up to date, for member() to name.
   Task<> choose_member();
+
+  // Throws kUnavailable unless that member has every change that was made before the call.
+  Task<> probe_member(size_t member);
 
   // Throws kUnavailable unless that member has had a quorum lately.
   Task<> check_member(size_t member);
@@ -56,7 +62,15 @@ class Etcd::Gateway {
   Task<> check_watched_member(size_t member);
 
  private:
+  class Opinions;
+
+  struct Answer {
+    size_t member = 0;
+    Json reply;
+  };
+
   struct Member {
+    std::string id;  // In its last answer.
     Instant answered;
     Instant unreachable;
     bool is_probed = false;
@@ -64,13 +78,23 @@ class Etcd::Gateway {
 
   HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
   Json parse(size_t member, const HttpResponse& response);
-  Duration head_start() const;
-  Task<Json> ask(size_t member, const std::string& path, const Json& request);
+  Task<Answer> ask(size_t member, const std::string& path, const Json& request);
   Task<> keep_probing(size_t member);
   Task<> search();
-  Task<Json> give_up_when_passed(size_t member);
-  Task<Json> keep_reading(const std::string& path, const Json& request);
-  Task<Json> read_past_damage(const std::string& path, const Json& request);
+  Task<Answer> give_up_when_passed(size_t member);
+  Task<Answer> keep_reading(const std::string& path, const Json& request);
+  bool is_alone() const;
+  Task<Json> settle_range(Json request);
+  Task<std::optional<Json>> agree_at_later_revision(Json request, const Answer& one, const Answer& other);
+  Task<std::vector<Json>> ask_two(std::string path, Json request);
+
+  template <class T>
+  Task<T> give_up() {
+    co_await sleep_for(patience_);
+    throw lost_at_ ? Error(complaint_)
+                   : Error(ErrorCode::kUnavailable, "too few members of etcd answered in time");
+  }
+
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 
@@ -79,6 +103,10 @@ class Etcd::Gateway {
   Duration patience_;
   HttpClient http_;
   size_t member_ = 0;
+  std::optional<size_t> second_;    // It gave the last second answer.
+  std::vector<size_t> advertised_;  // These three are by etcd's own list of its members.
+  size_t member_count_ = 0;
+  Instant listed_until_ = Instant::min();
   std::vector<Member> members_;
   Json term_;  // In the last answer. It changes with etcd's leader.
   std::string cluster_id_;

@@ -48,6 +48,32 @@ inline KvEntry entry_of(const Json& pair, size_t prefix_size) {
 
 inline SealState seal_of(const Json& pair) { return check_seal(bytes(pair, "key"), bytes(pair, "value")); }
 
+// The first key after all those that start with `prefix`. To etcd, a zero byte means "no end".
+inline std::string end_of(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+// Of the one key that a range asked for. Zero if it is absent.
+inline Revision revision_of_key(const Json& reply) {
+  const Json::array_t pairs = items(reply, "kvs");
+  return {pairs.empty() ? 0 : number(pairs.front(), "mod_revision")};
+}
+
+// Whether two replies to one range agree. A value whose seal is broken contradicts no other.
+inline bool have_same_rows(const Json& one, const Json& other) {
+  const auto is_same = [](const Json& mine, const Json& theirs) {
+    const auto agree_on = [&](const char* field) { return text(mine, field) == text(theirs, field); };
+    return agree_on("key") && agree_on("mod_revision") &&
+           (agree_on("value") || seal_of(mine) == SealState::kBroken ||
+            seal_of(theirs) == SealState::kBroken);
+  };
+  return flag(one, "more") == flag(other, "more") &&
+         std::ranges::equal(items(one, "kvs"), items(other, "kvs"), is_same);
+}
+
 // At any depth of a reply.
 inline bool has_broken_seal(const Json& json) {  // NOLINT(misc-no-recursion)
   if (json.contains("mod_revision")) return seal_of(json) == SealState::kBroken;

@@ -1,14 +1,14 @@
 // A node's client of etcd. It follows changes of the members, and remembers them on the node's disk.
-// It also notes its last commit there, and the newest that it has seen of another node, which may not return.
-// An etcd that has forgotten one would give old placements and pins, so from then on no node uses it.
+// It also notes there its last commit, and what it has seen of other nodes', which may not return. The bucket
+// has commits that a member lacks. An etcd that has forgotten one of these would give old placements and
+// pins, so from then on no node uses it.
 #pragma once
 
 #include <set>
 
-#include "base/io/disk.h"
-#include "base/runtime/scope.h"
-#include "clients/etcd/etcd.h"
 #include "clients/net/address.h"
+#include "node/etcd/noted_mark.h"
+#include "node/etcd/stored_marks.h"
 
 namespace varve {
 
@@ -26,22 +26,24 @@ Task<SeenOfEtcd> load_seen_of_etcd(Disk& disk);
 
 class NodeEtcdClient : public Etcd {
  public:
-  NodeEtcdClient(const EtcdOptions& options, Disk& disk, SeenOfEtcd seen);
+  NodeEtcdClient(const EtcdOptions& options, Disk& disk, Bucket bucket, SeenOfEtcd seen);
 
   Task<std::optional<KvEntry>> get(std::string key) override;
   Task<KvListing> list(std::string prefix) override;
   Task<std::optional<Revision>> commit(KvTransaction transaction) override;
+  std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override;
 
   // Throws kFailed, with the reason, if the nodes refuse this etcd.
   Task<std::vector<std::string>> silent_members() override;
 
  private:
-  enum class Verdict : uint8_t { kNone, kSound, kWentBack };
+  class NotingWatch;
 
   Task<> load_marks();
-  Task<> keep_mark();
-  Task<> keep_witnessed();
+  Task<> note_read(EtcdMark row);
+  Task<bool> lacks_a_change();
   Task<> judge();
+  Task<> keep_judging();
   Task<> require_sound();
   Task<> seal_once_switched();
   Task<> seal_what_is_left();
@@ -52,14 +54,18 @@ class NodeEtcdClient : public Etcd {
   std::vector<Address> configured_;
   SeenOfEtcd seen_;
   bool has_complained_ = false;
-  Verdict verdict_ = Verdict::kNone;
   bool is_sealing_ = false;
-  Revision noted_;  // Of the mark, when it was last written to the disk.
-  std::optional<Instant> noting_since_;
-  Signal mark_changed_;
-  EtcdMark witnessed_;  // The newest of the others'. An etcd that goes back loses its newest changes first.
-  EtcdMark newest_listed_;  // By one member.
-  Signal listed_;
+
+  // An etcd that goes back loses its newest changes first, so the newest of each kind is enough.
+  NotedMark own_{disk_, "etcd.mark"};
+  NotedMark witnessed_{disk_, "etcd.witnessed"};  // Another node's mark, as listed each second.
+  NotedMark read_{disk_, "etcd.read"};            // Any row, before it is used.
+  StoredMarks stored_;
+
+  bool has_gone_back_ = false;
+  Instant sound_until_ = Instant::min();
+  std::optional<std::pair<Instant, Error>> failure_;  // Of the last try to judge, and when that began.
+  Signal judged_;
   Scope tasks_;
 };
 

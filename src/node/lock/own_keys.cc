@@ -24,6 +24,7 @@ std::vector<Part> all_parts() {
                              {"hollowed/", kHollowNote},
                              {"ledger/", kHint},
                              {"doctor/", kHint},
+                             {"etcd-marks/", kHint},
                              {"revocations/", kRevocations},
                              {"strays/", kStrays},
                              {"mirror/", kCatalogue}};
