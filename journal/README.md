@@ -44,8 +44,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [etcd-override-is-unchecked](bugs/etcd-override-is-unchecked.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [etcd-override-is-unchecked-without-the-node](bugs/etcd-override-is-unchecked-without-the-node.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [etcd-override-is-unchecked](bugs/etcd-override-is-unchecked.md) | Fixed |
+| [etcd-override-is-unchecked-without-the-node](bugs/etcd-override-is-unchecked-without-the-node.md) | Fixed |
 | [every-copy-reverted-is-called-exact](bugs/every-copy-reverted-is-called-exact.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
@@ -230,7 +230,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | Fixed |
-| [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | Fixed |
@@ -410,7 +410,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [bookmark-beside-a-dead-host-cannot-be-restored](bugs/bookmark-beside-a-dead-host-cannot-be-restored.md) | Fixed |
 | [last-clean-moment-has-lost-the-files](bugs/last-clean-moment-has-lost-the-files.md) | Fixed |
 | [late-scheduled-bookmark-is-named-for-an-earlier-time](bugs/late-scheduled-bookmark-is-named-for-an-earlier-time.md) | Fixed |
-| [moment-served-without-etcd-can-change](bugs/moment-served-without-etcd-can-change.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [moment-served-without-etcd-can-change](bugs/moment-served-without-etcd-can-change.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [second-from-one-point-tears-its-group](bugs/second-from-one-point-tears-its-group.md) | Fixed |
 
 ## Access

@@ -8,7 +8,7 @@ etcd has checksums in its log, and none in its database. [One rotten bit](bugs/o
 | --- | --- |
 | etcd's own checks for corruption | Reasoned. The one at the start skips members that it cannot reach or that are at another revision. The periodic one raises an alarm that stops every member |
 | Compare the members in the trial | Reasoned. After a power cut there is nobody to compare with |
-| Read everything from two members | Reasoned. Twice the load, and no read while one of two is slow |
+| Read everything from two members | Reasoned. Twice the load, and no read while one of two is slow. [Built later](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) |
 | A checksum under a second key | Reasoned. Older programs could read on, but every transaction, listing and watch doubles |
 | A checksum after the value, or as a tag | 0.4.0's parser refuses both, so they are no gentler than one in front |
 | A seal on each value, over its key too | Built. It is the only one that stops rot under a running member before it is used |
@@ -28,7 +28,7 @@ That moves revisions, which their users take for another node's change. Empty va
 
 The first test of rot under a running member never saw any. We blamed bbolt for copying a tiny bucket, but a large value changed nothing. The member answers from memory until later changes have reached its file.
 
-## What is left
+## What that left
 
 Damage that no seal covers is served until the comparison: about a second after a start, and up to ten minutes if it comes while the member runs. With fewer than a majority of sound members running, it is not found.
 

@@ -784,3 +784,13 @@ Afterwards two rows of the second checker's self-test still expected a node's ki
 | `KnownIssue.BackdatedMarkersDefeatAsOf` is replaced by `HiddenHistory.WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast` | Its thief now lacks the signing key. It forges more, and the past is also put back | Not yet checked |
 | `WhatListingsLeaveOutIsLockedByNameAndFailsThePass` ends with objects that are gone, and not hidden | A hidden one is now uncovered, and fails the pass even if it may be gone. A new test has that | Not yet checked |
 | `test_temporary_keys_stay_out_of_the_kit` also expects `signing_key` | The kit has that setting now | Not yet checked |
+
+## Two members of etcd, and notes in the store
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before the write | It mends L6 | Not yet checked |
+| `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt` became `AChangeIsForgottenOnlyIfTwoMembersLackIt` | The vote on a mark is gone, since every read takes two members. It asks the same of a member that has lost the row | Not yet checked |
+| `EtcdTest.CommitsOnlyWhatIsExpected` expects a new revision for each commit that has an expectation | Each writes a receipt. It also demands that the key keeps its revision | Not yet checked |
+| `EtcdTest.AValueThatHasLostItsSeal...` sees the rot by that member's digest | A read no longer shows it. The assertions are the same | Not yet checked |
+| Two tests in `test_etcd_members.py` also delete `etcd.read` and the bucket's marks | They need nodes that know nothing of the change, to test one that does. The assertions are the same | Not yet checked |

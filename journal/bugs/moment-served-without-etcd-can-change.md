@@ -1,6 +1,6 @@
 # A moment that was served without etcd can change
 
-**Found by** a model reader, in [a changed test](../loosened-tests.md#a-moment-that-every-disk-has-forgotten). **State:** fixed.
+**Found by** a model reader, in [a changed test](../loosened-tests.md#a-moment-that-every-disk-has-forgotten). **State:** fixed in part.
 
 ## How it showed
 

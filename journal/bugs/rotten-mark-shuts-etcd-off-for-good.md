@@ -31,4 +31,4 @@ We chose two, and not a majority: at its start a node may still list members tha
 
 ## Tests
 
-The cases for [a revision](../../tests/known_issues/fixed/rotten-mark-shuts-etcd-off-for-good.py) and for [a name](../../tests/known_issues/fixed/rotten-mark-shuts-etcd-off-for-good-while-off.py), and `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt`.
+The cases for [a revision](../../tests/known_issues/fixed/rotten-mark-shuts-etcd-off-for-good.py) and for [a name](../../tests/known_issues/fixed/rotten-mark-shuts-etcd-off-for-good-while-off.py), and `EtcdTest.AChangeIsForgottenOnlyIfTwoMembersLackIt`. [Every read](unsealed-damage-in-etcd-waits-for-a-comparison.md) now takes two members, so marks need no vote of their own.

@@ -1,6 +1,6 @@
 # Damage in etcd that no seal covers waits for a comparison
 
-**Found by** a model, by reading its own [fix](one-rotten-bit-in-etcd-moves-a-bookmark.md). **State:** fixed.
+**Found by** a model, by reading its own [fix](one-rotten-bit-in-etcd-moves-a-bookmark.md). **State:** fixed in part.
 
 ## How it showed
 

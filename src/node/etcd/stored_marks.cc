@@ -148,8 +148,8 @@ Task<> StoredMarks::store_newest() {
     if (const auto last = std::exchange(last_stored_, mark)) listed_.push_back(*last);
     std::vector<std::string> superseded;
     std::erase_if(listed_, [&](const EtcdMark& earlier) {
-      const bool is_superseded =
-          earlier.key == mark.key && earlier.cluster_id == mark.cluster_id && earlier.revision < mark.revision;
+      const bool is_superseded = earlier.key == mark.key && earlier.cluster_id == mark.cluster_id &&
+                                 earlier.revision < mark.revision;
       if (is_superseded) superseded.push_back(key_of(earlier));
       return is_superseded;
     });

@@ -32,16 +32,9 @@ Task<> LogCluster::start(NodeName name) {
     host.running.reset(
         new Running{network.attach({Role::kNode, name}), etcd.attach(name), std::move(journal)});
     Running& node = *host.running;
-    node.logs = LogService::start({name,
-                                   *node.kv,
-                                   node.directory,
-                                   *node.journal,
-                                   node.rpc,
-                                   node.server,
-                                   record_memory,
-                                   bucket_of ? std::optional(bucket_of(name)) : std::nullopt,
-                                   &host.disk,
-                                   host.boot});
+    node.logs = LogService::start({name, *node.kv, node.directory, *node.journal, node.rpc, node.server,
+                                   record_memory, bucket_of ? std::optional(bucket_of(name)) : std::nullopt,
+                                   &host.disk, host.boot});
     node.server.start(node.network->listen(name + ":1"));
   };
   const Promise<> booted;
