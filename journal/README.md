@@ -14,7 +14,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
-| Operating | [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
+| Operating | [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 

@@ -35,3 +35,8 @@ Three ways were weighed against the code, and none was built.
 ## Test
 
 `tests/known_issues/access/any-host-can-deny-other-groups-restores.py` is expected to fail.
+
+## Hosts that are limited to groups
+
+The list of hosts now exists, as [grants](../rights-by-group.md) in each host's certificate. A host that was enrolled or invited with `--groups` is refused elsewhere, and its announcement of that failure does not count against the group.
+`test_a_limited_host_cannot_add_a_volume_to_another_group` covers it. A host without `--groups` keeps its rights, as the upgrade promises, so the case above still fails for it.

@@ -73,6 +73,14 @@ groups:
           summary: "{{ $labels.subject }} needs attention: {{ $labels.cause }}."
           since: "{{ $value | humanizeTimestamp }}"
           remedy: "varve status says why."
+      - alert: VarveHostIdle
+        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"host-idle"})
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }} is enrolled, and protects nothing."
+          since: "{{ $value | humanizeTimestamp }}"
+          remedy: "Start varve protect there, or revoke the host."
       - alert: VarveRollbackStuck
         expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"rolling-back"})
         for: 1h

@@ -37,8 +37,9 @@ Task<> Invocation::follow_credentials() {
       Pool::kBlocking, [this] { return load_config(options_.config_file, options_.settings).credentials; });
   if (fresh.certificate == config_->credentials.certificate) co_return;
   // A file that now names someone else is no renewal.
-  if (inspect_certificate(fresh.certificate).subject !=
-      inspect_certificate(config_->credentials.certificate).subject)
+  const Subject holder = inspect_certificate(fresh.certificate).subject;
+  const Subject former = inspect_certificate(config_->credentials.certificate).subject;
+  if (holder.name != former.name || holder.role != former.role || holder.addresses != former.addresses)
     co_return;
   network_->renew(fresh);
   config_->credentials = fresh;

@@ -8,9 +8,11 @@
 #include "cli/scratch.h"
 #include "cli/stored_groups.h"
 #include "history/hedged_store.h"
+#include "history/limited_reader.h"
 #include "history/nearby_store.h"
 #include "history/patient_store.h"
 #include "history/relayed_store.h"
+#include "node/access/rights.h"
 
 namespace varve::cli {
 namespace {
@@ -75,6 +77,13 @@ Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
     co_return co_await use(archive, nullptr);
   }
   ClusterClient& cluster = invocation.cluster();
+  if (invocation.identity().is_limited()) {
+    LimitedReader limited(cluster, invocation.options().summary);
+    Archive archive({limited, kRelayKey}, options.cache);
+    archive.limited = &limited;
+    archive.use_scratch(scratch_parent(options.scratch));
+    co_return co_await use(archive, &cluster);
+  }
   RelayedStore relayed(cluster);
   HedgedStore hedged(relayed, spare, kHedgedFor);
   PatientStore patient(hedged, &cluster);
@@ -88,6 +97,9 @@ Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
 
 Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
                     std::function<Task<>(Source&)> use) {
+  // The nodes would refuse only the first read, and a test of the moment would take that for its verdict.
+  if (options.kit.empty() && (options.is_hurried || options.reads_all) && invocation.identity().is_limited())
+    require_right(invocation.identity(), Right::kRead, group);
   co_await with_archive(invocation, options, [&](Archive& archive, ClusterClient* cluster) -> Task<> {
     Source source(archive, group, cluster);
     source.give_up(options.given_up);

@@ -12,8 +12,8 @@ namespace {
 TlsCredentials issue(const KeyPair& authority, const Identity& who, std::vector<std::string> hosts = {},
                      Duration lifetime = kCertificateLifetime) {
   check_name(role_name(who.role), who.name);
-  const KeyPair issued =
-      issue_certificate(authority, {who.name, std::string(role_name(who.role)), std::move(hosts)}, lifetime);
+  const KeyPair issued = issue_certificate(
+      authority, {who.name, std::string(role_name(who.role)), std::move(hosts), who.groups}, lifetime);
   return {authority.certificate, issued.certificate, issued.key};
 }
 
@@ -89,6 +89,11 @@ Config renew_certificates(const Config& cluster, Config config, Duration lifetim
           ErrorCode::kUsage,
           "a renewal reads no file that a config names: put the PEM text of its certificate and its key "
           "into the config");
+    }
+    if (inspect_certificate(credentials.certificate).is_signed_by_node) {
+      throw Error(ErrorCode::kUsage,
+                  "that host has joined by invitation, and its splitter renews its certificate. On the host, "
+                  "`varve credentials renew FILE` does so now. If it has expired, use `varve invite`");
     }
     if (!is_issued_by(authority, credentials.certificate)) {
       throw Error(ErrorCode::kUsage, "that config's certificate is not from this cluster");

@@ -9,7 +9,8 @@
 #include <memory>
 
 #include "base/util/error.h"
-#include "clients/net/openssl.h"
+#include "clients/net/certificate_holder.h"
+#include "clients/net/role.h"
 
 namespace varve {
 namespace {
@@ -42,19 +43,64 @@ Certificate read_certificate(const std::string& pem) {
   return certificate;
 }
 
+PrivateKey new_key() {
+  PrivateKey key(EVP_EC_gen("P-256"));
+  require(key != nullptr, "make a key");
+  return key;
+}
+
+std::string secret_pem(const EVP_PKEY& key) {
+  return written_by(
+      [&](BIO* out) { return PEM_write_bio_PrivateKey(out, &key, nullptr, nullptr, 0, nullptr, nullptr); });
+}
+
+PrivateKey read_key_on_curve(const std::string& pem) {
+  PrivateKey key = read_public_key(pem);
+  std::array<char, 32> curve{};
+  require(key && EVP_PKEY_get_group_name(key.get(), curve.data(), curve.size(), nullptr) == 1 &&
+              std::string_view(curve.data()) == SN_X9_62_prime256v1,
+          "read a public key on the curve P-256");
+  return key;
+}
+
+PrivateKey key_of_issuer(const KeyPair& issuer, X509& certificate) {
+  PrivateKey key = read_private_key(issuer.key);
+  require(key && X509_check_private_key(&certificate, key.get()) == 1, "use the authority's key");
+  return key;
+}
+
 class Draft {
  public:
-  Draft(const Subject& subject, Duration lifetime) : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
+  Draft(const Subject& subject, Duration lifetime, EVP_PKEY& key,
+        Timestamp time = std::chrono::system_clock::now())
+      : certificate_(X509_new()) {
     const Number serial(BN_new());
-    require(key_ && BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1, "make a key");
+    require(BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1, "draw a serial");
     X509_set_version(certificate_.get(), X509_VERSION_3);
     BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate_.get()));
-    X509_gmtime_adj(X509_getm_notBefore(certificate_.get()), -kBackdating.count());
-    X509_gmtime_adj(X509_getm_notAfter(certificate_.get()),
-                    std::chrono::ceil<std::chrono::seconds>(lifetime).count());
-    X509_set_pubkey(certificate_.get(), key_.get());
+    time_t from = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
+    X509_time_adj(X509_getm_notBefore(certificate_.get()), -kBackdating.count(), &from);
+    X509_time_adj(X509_getm_notAfter(certificate_.get()),
+                  std::chrono::ceil<std::chrono::seconds>(lifetime).count(), &from);
+    X509_set_pubkey(certificate_.get(), &key);
     add_to_subject(NID_organizationalUnitName, subject.role);
     add_to_subject(NID_commonName, subject.name);
+    for (const std::string& grant : subject.groups) add_to_subject(kGrantField, grant);
+  }
+
+  void bind_serial() {
+    BIGNUM* parsed = nullptr;
+    BN_hex2bn(&parsed, bound_serial(*certificate_).c_str());
+    const Number serial(parsed);
+    require(serial && BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate_.get())) != nullptr,
+            "set the serial");
+  }
+
+  void make_leaf(const Subject& subject) {
+    add_extension(NID_basic_constraints, "critical,CA:FALSE");
+    add_extension(NID_key_usage, "critical,digitalSignature");
+    add_extension(NID_ext_key_usage, subject.addresses.empty() ? "clientAuth" : "clientAuth,serverAuth");
+    if (!subject.addresses.empty()) add_addresses(subject.addresses);
   }
 
   void add_extension(int kind, const char* value, X509* issuer = nullptr) {
@@ -79,17 +125,15 @@ class Draft {
             "add addresses");
   }
 
-  KeyPair sign_itself() { return sign(certificate_.get(), key_.get()); }
+  std::string sign_itself(EVP_PKEY& key) { return sign(certificate_.get(), &key); }
 
-  KeyPair sign(X509* issuer, EVP_PKEY* issuer_key) {
+  std::string sign(X509* issuer, EVP_PKEY* issuer_key) {
     X509_set_issuer_name(certificate_.get(), X509_get_subject_name(issuer));
     add_extension(NID_subject_key_identifier, "hash");
     add_extension(NID_authority_key_identifier, "keyid", issuer);
-    require(X509_sign(certificate_.get(), issuer_key, EVP_sha256()) > 0, "sign the certificate");
-    return {written_by([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); }),
-            written_by([&](BIO* out) {
-              return PEM_write_bio_PrivateKey(out, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
-            })};
+    const EVP_MD* digest = EVP_PKEY_get_id(issuer_key) == EVP_PKEY_ED25519 ? nullptr : EVP_sha256();
+    require(X509_sign(certificate_.get(), issuer_key, digest) > 0, "sign the certificate");
+    return written_by([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
   }
 
  private:
@@ -100,7 +144,6 @@ class Draft {
             "put '" + value + "' in a certificate");
   }
 
-  PrivateKey key_;
   Certificate certificate_;
 };
 
@@ -124,10 +167,11 @@ std::vector<std::string> addresses_of(X509* certificate) {
 }  // namespace
 
 KeyPair create_authority(const std::string& name) {
-  Draft draft({name, "authority", {}}, kAuthorityLifetime);
+  const PrivateKey key = new_key();
+  Draft draft({name, "authority", {}}, kAuthorityLifetime, *key);
   draft.add_extension(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   draft.add_extension(NID_key_usage, "critical,keyCertSign,cRLSign");
-  return draft.sign_itself();
+  return {draft.sign_itself(*key), secret_pem(*key)};
 }
 
 KeyPair issue_certificate(const KeyPair& authority, const Subject& subject, Duration lifetime) {
@@ -135,15 +179,45 @@ KeyPair issue_certificate(const KeyPair& authority, const Subject& subject, Dura
     throw Error(ErrorCode::kUsage, "a certificate is valid for more than 0s, and at most 30 years");
   }
   const Certificate issuer = read_certificate(authority.certificate);
-  const PrivateKey issuer_key = read_private_key(authority.key);
-  require(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
-          "use the authority's key");
-  Draft draft(subject, lifetime);
-  draft.add_extension(NID_basic_constraints, "critical,CA:FALSE");
-  draft.add_extension(NID_key_usage, "critical,digitalSignature");
-  draft.add_extension(NID_ext_key_usage, subject.addresses.empty() ? "clientAuth" : "clientAuth,serverAuth");
-  if (!subject.addresses.empty()) draft.add_addresses(subject.addresses);
-  return draft.sign(issuer.get(), issuer_key.get());
+  const PrivateKey key = new_key();
+  Draft draft(subject, lifetime, *key);
+  draft.make_leaf(subject);
+  return {draft.sign(issuer.get(), key_of_issuer(authority, *issuer).get()), secret_pem(*key)};
+}
+
+std::string create_key() { return secret_pem(*new_key()); }
+
+std::string public_key_of(const std::string& key_or_certificate) {
+  PrivateKey key = read_private_key(key_or_certificate);
+  ERR_clear_error();
+  if (!key) key.reset(X509_get_pubkey(read_certificate(key_or_certificate).get()));
+  require(key != nullptr, "read the key");
+  return written_by([&](BIO* out) { return PEM_write_bio_PUBKEY(out, key.get()); });
+}
+
+std::string key_digest(const std::string& public_key) {
+  const PrivateKey key = read_public_key(public_key);
+  require(key != nullptr, "read the public key");
+  return digest_of(*key);
+}
+
+std::string sign_as_node(const KeyPair& node, const Subject& host, const std::string& public_key,
+                         Timestamp time, Duration lifetime) {
+  if (lifetime <= 0s || lifetime > kLongestSignedByNode)
+    throw Error(ErrorCode::kUsage, "a joined host's certificate is valid for more than 0s, and at most 730d");
+  const Certificate issuer = read_certificate(node.certificate);
+  Draft draft(host, lifetime, *read_key_on_curve(public_key), time);
+  draft.make_leaf(host);
+  draft.bind_serial();
+  return draft.sign(issuer.get(), key_of_issuer(node, *issuer).get()) +
+         written_by([&](BIO* out) { return PEM_write_bio_X509(out, issuer.get()); });
+}
+
+KeyPair credentials_of_guest(const std::array<uint8_t, 32>& secret) {
+  const PrivateKey key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, secret.data(), secret.size()));
+  require(key != nullptr, "make a key");
+  Draft draft({"guest", std::string(role_name(Role::kInvited))}, kCertificateLifetime, *key);
+  return {draft.sign_itself(*key), secret_pem(*key)};
 }
 
 bool is_issued_by(const KeyPair& authority, const std::string& pem) {
@@ -166,11 +240,13 @@ bool is_pair(const KeyPair& pair) {
 
 CertificateFacts inspect_certificate(const std::string& pem) {
   const Certificate certificate = read_certificate(pem);
-  return {{subject_field(*certificate, NID_commonName),
-           subject_field(*certificate, NID_organizationalUnitName), addresses_of(certificate.get())},
-          serial_of(*certificate),
-          time_of(X509_get0_notAfter(certificate.get())),
-          time_of(X509_get0_notBefore(certificate.get())) + kBackdating};
+  return {
+      {subject_field(*certificate, NID_commonName), subject_field(*certificate, NID_organizationalUnitName),
+       addresses_of(certificate.get()), grants_of(*certificate)},
+      serial_of(*certificate),
+      time_of(X509_get0_notAfter(certificate.get())),
+      time_of(X509_get0_notBefore(certificate.get())) + kBackdating,
+      is_signed_by_node(*certificate)};
 }
 
 }  // namespace varve

@@ -6,6 +6,8 @@
 
 namespace varve {
 
+class LimitedReader;
+
 // A bucket, and the caches that all its readers in one process share. They stay near `memory`.
 struct Archive {
   Archive(Bucket stored, size_t memory, Urgency urgency = Urgency::kData)
@@ -24,6 +26,7 @@ struct Archive {
   Bucket bucket;
   BlockCache blocks;
   PackReader packs;
+  LimitedReader* limited = nullptr;  // Set for someone who is limited to groups, and so can open no pack.
 };
 
 }  // namespace varve

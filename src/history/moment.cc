@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/runtime/offload.h"
+#include "history/limited_reader.h"
 #include "history/point.h"
 #include "history/tail.h"
 
@@ -290,7 +291,17 @@ Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents, Fetching ho
   co_await parallel_for(2, 2, [&](size_t which) -> Task<> {
     if (which == 0 && !unshipped.empty())
       from_journals = co_await read_unshipped(source_, unshipped, tail_copy_.get());
-    if (which == 1 && !shipped.empty()) from_packs = co_await source_.archive().packs.read(shipped, how);
+    if (which == 0 || shipped.empty()) co_return;
+    Archive& archive = source_.archive();
+    if (archive.limited == nullptr) {
+      from_packs = co_await archive.packs.read(shipped, how);
+      co_return;
+    }
+    Extents stored;
+    std::ranges::remove_copy_if(sorted, std::back_inserter(stored), is_unshipped);
+    const ReadMomentRequest request{
+        source_.group(), opened_->catalogue->group.id, mark_, position(), {}, how == Fetching::kWholeFrames};
+    from_packs = co_await archive.limited->read_extents(request, std::move(stored));
   });
   std::vector<Filled> filled;
   filled.reserve(sorted.size());

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/limited_reader.h"
 #include "protocol/deleted_groups.h"
 #include "protocol/new_vouches.h"
 #include "stored/catalogue/kept_catalogues.h"
@@ -70,10 +71,13 @@ Task<std::optional<Address>> find_witness_of_deletion(ClusterClient& cluster, Gr
 
 // A node without etcd goes by the names that it last heard of, so its word counts only if the store's newest
 // catalogue of that name is of the same group: see free_name(). Otherwise it gives an empty catalogue.
-Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, CatalogueRequest request, GroupId known) {
+Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, LimitedReader* limited, CatalogueRequest request,
+                                  GroupId known) {
   constexpr int kTries = 3;
   for (int tries = 0; tries < kTries; ++tries) {
-    Catalogue loaded = co_await cluster.call_any(request, kPatience);
+    Task<Catalogue> asking = limited != nullptr ? limited->open_catalogue(request, kPatience)
+                                                : cluster.call_any(request, kPatience);
+    Catalogue loaded = co_await std::move(asking);
     if (!loaded.may_lack_bookmarks || loaded.group.id == known) co_return loaded;
     const std::optional<Address> witness = co_await find_witness_of_deletion(cluster, loaded.group);
     if (!witness) {
@@ -177,7 +181,7 @@ Task<Catalogue> Source::ask_and_hold() {
   if (points.empty()) points.emplace_back();
   Catalogue loaded;
   for (const std::optional<Timestamp>& point : points) {
-    loaded = co_await ask_for_catalogue(*cluster_, {group_, pin_, point}, id_);
+    loaded = co_await ask_for_catalogue(*cluster_, archive_.limited, {group_, pin_, point}, id_);
     if (loaded.may_lack_bookmarks) break;
   }
   if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;

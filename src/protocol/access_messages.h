@@ -44,6 +44,7 @@ struct RecordTokenRequest {
   std::string id;
   Role role = Role::kViewer;
   Duration lifetime{};
+  std::vector<std::string> groups;  // With none, it has the caller's.
 };
 
 struct ListCredentialsRequest {
@@ -84,6 +85,13 @@ struct AuditEntry {
   std::string action;
   std::string detail;
 };
+
+// Release 0.5.0 refuses fields that it does not know, and reads these two while a cluster is upgraded. So
+// they are written without the later fields wherever those are empty.
+template <>
+void codec::put(Encoder& out, const Credential& value);
+template <>
+void codec::put(Encoder& out, const AuditEntry& value);
 
 // For nodes, about what they did for someone over HTTP.
 struct RecordAuditRequest {

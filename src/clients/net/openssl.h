@@ -34,6 +34,12 @@ inline PrivateKey read_private_key(const std::string& pem) {
   return PrivateKey(PEM_read_bio_PrivateKey(reader_of(pem).get(), nullptr, nullptr, no_password.data()));
 }
 
+// Null if there is none.
+inline PrivateKey read_public_key(const std::string& pem) {
+  std::string no_password;
+  return PrivateKey(PEM_read_bio_PUBKEY(reader_of(pem).get(), nullptr, nullptr, no_password.data()));
+}
+
 inline std::string text_of(const ASN1_STRING* text) {
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
           static_cast<size_t>(ASN1_STRING_length(text))};

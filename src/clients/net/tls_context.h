@@ -31,9 +31,15 @@ class TlsContext {
   static Identity peer_of(const SSL& session);
 
  private:
+  static int verify_chain(X509_STORE_CTX* store, void* self);
+  int fault_of_guest(X509& certificate) const;
+  int fault_of_joined(X509& certificate, X509_STORE_CTX& store) const;
+  int fault_by_pin(X509& certificate) const;
+  bool is_valid_now(const X509& certificate) const;
   static int verify(int chain_is_sound, X509_STORE_CTX* store);
 
   std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<EVP_PKEY> pin_;  // The authority's key, where that is all we have of it.
   Identity identity_;
   std::function<bool(const Identity&)> is_revoked_;
   std::function<Timestamp()> clock_;

@@ -1,5 +1,6 @@
 #include "node/access/credential_list.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "clients/net/role.h"
 #include "config/enrolment.h"
 #include "config/pki.h"
+#include "node/access/rights.h"
 #include "node/access/stored_revocations.h"
 
 namespace varve {
@@ -29,9 +31,15 @@ bool is_revoked_under(const Credential& listed, const Credential* name) {
   return listed.revoked || (listed.self_listed && name != nullptr && *listed.self_listed <= name->expires);
 }
 
-// `find` gives the entry with an id, or null.
-bool is_holder_revoked(const Identity& holder, const auto& find) {
+// `find` gives the entry with an id, or null. Whoever holds a listed invitation may hear why it is of no use.
+template <class Find>
+bool is_holder_revoked(const Identity& holder, const Find& find) {
   const Credential* listed = find(holder.serial);
+  if (holder.role == Role::kInvited) return listed == nullptr || listed->kind != CredentialKind::kInvitation;
+  // A node that is revoked can still sign, but can list nothing.
+  if (listed == nullptr && !holder.signer.empty() &&
+      is_holder_revoked({.name = holder.signer, .serial = holder.signer_serial}, find))
+    return true;
   if (listed != nullptr && !listed->self_listed) return listed->revoked;
   const Credential* name = find(id_of_name(holder.name));
   return listed != nullptr ? is_revoked_under(*listed, name) : name != nullptr;
@@ -111,16 +119,20 @@ bool is_revoked_in(const Credentials& all, const Identity& holder) {
   return is_holder_revoked(holder, [&](std::string_view id) { return find_in(all, id); });
 }
 
-void require_renewable(const Credentials& all, const std::string& pem) {
+Identity holder_in(const std::string& pem) {
   const CertificateFacts facts = inspect_certificate(pem);
+  return {.name = facts.subject.name, .serial = facts.serial};
+}
+
+void require_renewable(const Credentials& all, const Identity& holder) {
   // Otherwise an older copy of the config would undo the revocation of its renewal.
   const bool has_revoked_renewal = std::ranges::any_of(std::views::values(all), [&](const Credential& each) {
-    return each.revoked && is_renewal_of(all, each, facts.serial);
+    return each.revoked && is_renewal_of(all, each, holder.serial);
   });
-  if (has_revoked_renewal || is_revoked_in(all, {.name = facts.subject.name, .serial = facts.serial})) {
+  if (has_revoked_renewal || is_revoked_in(all, holder)) {
     throw Error(ErrorCode::kDenied,
                 "that certificate, or a renewal of it, was revoked. To trust {} again, add --trust-again",
-                facts.subject.name);
+                holder.name);
   }
 }
 
@@ -130,7 +142,7 @@ std::vector<Credential> entries_for(const RecordCertificateRequest& request, boo
   if (!role) throw Error(ErrorCode::kUsage, "the certificate of {} has no Varve role", facts.subject.name);
   std::vector<Credential> entries = {
       {.id = facts.serial,
-       .holder = {*role, facts.subject.name},
+       .holder = {.role = *role, .name = facts.subject.name, .groups = facts.subject.groups},
        .expires = facts.expires,
        .self_listed = is_self_listed ? std::optional(facts.issued) : std::nullopt,
        .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial}};
@@ -154,7 +166,7 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Direct
   server.handle<RecordCertificateRequest>({Role::kAdmin},
                                           [this](Identity, RecordCertificateRequest request) -> Task<Done> {
                                             if (!request.renews.empty())
-                                              co_await require_not_revoked(request.renews);
+                                              co_await require_not_revoked(holder_in(request.renews));
                                             co_await record_certificate(request, false);
                                             co_return Done{};
                                           });
@@ -224,7 +236,7 @@ bool CredentialList::is_revoked(const Identity& holder) const {
 }
 
 bool CredentialList::is_shut_out(const Identity& peer) const {
-  const bool is_person = peer.role != Role::kNode && peer.role != Role::kHost;
+  const bool is_person = peer.role != Role::kNode && peer.role != Role::kHost && peer.role != Role::kInvited;
   // After a recovery etcd lists only those whom the operator has enrolled or renewed since.
   if (is_person && peer.name != kFounder && archive_ && archive_->may_lack_some() &&
       find(peer.serial) == nullptr)
@@ -234,8 +246,12 @@ bool CredentialList::is_shut_out(const Identity& peer) const {
 
 // A renewal carries a token on, so that Prometheus does not lose its own with an administrator's old
 // certificate.
-bool CredentialList::has_live_maker(const Credential& token) const {
-  const Identity& maker = token.holder;
+bool CredentialList::has_live_maker(const Credential& made) const {
+  Identity maker = made.holder;
+  if (made.kind == CredentialKind::kInvitation) {
+    maker.role = Role::kAdmin;
+    maker.name = made.inviter;
+  }
   const Timestamp time = cluster_time_();
   if (is_revoked(maker)) return false;
   if (maker.expires >= time) return true;
@@ -253,10 +269,16 @@ bool CredentialList::has_live_maker(const Credential& token) const {
   return !is_listed && maker.serial.empty();
 }
 
+bool CredentialList::has_revoked_signer(const Identity& host) const {
+  return !host.signer.empty() && is_revoked(Identity{.name = host.signer, .serial = host.signer_serial});
+}
+
 bool CredentialList::is_host_revoked(const std::string& host) const {
   bool has_any = false;
   for (const auto& [id, credential] : known_.all()) {
-    if (credential.holder.role != Role::kHost || credential.holder.name != host) continue;
+    if (credential.kind != CredentialKind::kCertificate || credential.holder.role != Role::kHost ||
+        credential.holder.name != host)
+      continue;
     if (!credential.revoked) return false;
     has_any = true;
   }
@@ -278,13 +300,18 @@ Task<> CredentialList::record_certificate(RecordCertificateRequest request, bool
     co_await put_in_service(kv_, entries.front().holder, facts.serial);
 }
 
-Task<> CredentialList::require_not_revoked(std::string pem) {
-  const CertificateFacts facts = inspect_certificate(pem);
-  co_await known_.refresh(facts.serial);
-  co_await known_.refresh(id_of_name(facts.subject.name));
+Task<Timestamp> CredentialList::last_revocation_of(std::string name) {
+  co_await known_.refresh(id_of_name(name));
+  const Credential* entry = find(id_of_name(name));
+  co_return entry == nullptr ? Timestamp{} : entry->expires;
+}
+
+Task<> CredentialList::require_not_revoked(Identity holder) {
+  co_await known_.refresh(holder.serial);
+  co_await known_.refresh(id_of_name(holder.name));
   Credentials all = known_.all();
   for (const auto& [id, each] : heard_) merge(all, each);
-  require_renewable(all, pem);
+  require_renewable(all, holder);
 }
 
 Task<> CredentialList::stay_listed(std::string pem, std::string for_etcd) {
@@ -306,6 +333,13 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
   if (request.role < caller.role || request.role > Role::kViewer) {
     throw Error(ErrorCode::kDenied, "{} may not make a token with that role", caller.name);
   }
+  check_grants(request.role, request.groups);
+  const Identity holder{request.role, caller.name, caller.serial, caller.expires,
+                        request.groups.empty() ? caller.groups : request.groups};
+  if (!has_all_rights_of(caller, holder)) {
+    throw Error(ErrorCode::kDenied, "{} is limited to {}, and may make no token with more rights",
+                caller.name, fmt::join(caller.groups, " "));
+  }
   if (request.lifetime <= 0s || request.lifetime > kLongestToken) {
     throw Error(ErrorCode::kUsage, "a token is valid for more than 0s, and at most 730d");
   }
@@ -319,10 +353,7 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
   if (std::cmp_greater_equal(std::ranges::count_if(std::views::values(known_.all()), is_held),
                              kMostTokensEach))
     throw Error(too_many);
-  const Credential token{request.id,
-                         CredentialKind::kToken,
-                         {request.role, caller.name, caller.serial, caller.expires},
-                         cluster_time_() + request.lifetime};
+  const Credential token{request.id, CredentialKind::kToken, holder, cluster_time_() + request.lifetime};
   co_await record(token);
   // Others may have been made meanwhile, through any node. Those that etcd had first stand.
   KvListing listing = co_await kv_.list(credential_key(""));
@@ -351,10 +382,12 @@ Task<> CredentialList::drop_expired_tokens() {
 Task<std::vector<Credential>> CredentialList::list() {
   std::vector<Credential> all = co_await load_all<Credential>(kv_, credential_key(""));
   std::erase_if(all, [](const Credential& each) {
-    return each.kind == CredentialKind::kName || each.kind == CredentialKind::kEtcd;
+    return each.kind == CredentialKind::kName || each.kind == CredentialKind::kEtcd ||
+           !each.joined_key.empty();
   });
   for (Credential& each : all) {
     each.revoked = is_revoked(each);
+    if (each.kind == CredentialKind::kInvitation) each.revoked = each.revoked || !has_live_maker(each);
     if (each.kind == CredentialKind::kToken && !has_live_maker(each))
       each.expires = std::min(each.expires, each.holder.expires);
   }
@@ -371,9 +404,15 @@ Task<Revoked> CredentialList::revoke(std::string holder_or_id, Warrant warrant) 
                 kFounder);
   }
   std::vector<Credential> chosen = co_await list();
+  Credentials all;
+  for (const Credential& each : chosen) all[each.id] = each;
   std::erase_if(chosen, [&](const Credential& each) {
     const bool was_made_by_it = !each.holder.serial.empty() && each.holder.serial == holder_or_id;
-    return each.id != holder_or_id && each.holder.name != holder_or_id && !was_made_by_it;
+    // Whoever has a joined host's key can renew it.
+    const bool was_renewed_by_it =
+        each.self_listed && each.holder.role == Role::kHost && is_renewal_of(all, each, holder_or_id);
+    return each.id != holder_or_id && each.holder.name != holder_or_id && !was_made_by_it &&
+           !was_renewed_by_it;
   });
   if (chosen.empty()) {
     throw Error(ErrorCode::kNotFound,
@@ -383,8 +422,9 @@ Task<Revoked> CredentialList::revoke(std::string holder_or_id, Warrant warrant) 
                 holder_or_id);
   }
   if (chosen.front().holder.name == holder_or_id) {
+    const Timestamp time = std::max(runtime().wall_time(), co_await last_revocation_of(holder_or_id) + 1ns);
     const Credential name{
-        id_of_name(holder_or_id), CredentialKind::kName, {.name = holder_or_id}, runtime().wall_time(), true};
+        id_of_name(holder_or_id), CredentialKind::kName, {.name = holder_or_id}, time, true};
     co_await commit_under(kv_, warrant, {.changes = {{credential_key(name.id), encode(name)}}});
   }
   for (Credential& credential : chosen) {

@@ -41,6 +41,21 @@ class CredentialList {
   // Whether the host has had certificates, and all are revoked.
   bool is_host_revoked(const std::string& host) const;
 
+  // Whether the certificate that made this token or invitation, or a renewal of it, is still good.
+  bool has_live_maker(const Credential& made) const;
+
+  // Whether the node that signed this host's certificate has been revoked since.
+  bool has_revoked_signer(const Identity& host) const;
+
+  // As this node last heard from etcd.
+  Mirror<Credential>& known() { return known_; }
+
+  // Asks etcd. The epoch if that name has never been revoked.
+  Task<Timestamp> last_revocation_of(std::string name);
+
+  // Asks etcd. Throws kDenied if that certificate, or a renewal of it, is revoked.
+  Task<> require_not_revoked(Identity holder);
+
   // Keeps this node's certificates on the list. Ends by throwing kDenied, once it is revoked.
   Task<> stay_listed(std::string pem, std::string for_etcd = {});
 
@@ -53,8 +68,6 @@ class CredentialList {
   Task<> hear_from_bucket();
   bool is_revoked(const Credential& listed) const;
   bool is_revoked(const Identity& holder) const;
-  bool has_live_maker(const Credential& token) const;
-  Task<> require_not_revoked(std::string pem);
   Task<> record_certificate(RecordCertificateRequest request, bool is_own);
   Task<> record(Credential credential);
   Task<Credential> record_token(Identity caller, RecordTokenRequest request);

@@ -40,7 +40,8 @@ std::vector<Credential> of_revoked_names(std::vector<Credential> all) {
 std::vector<Credential> worth_keeping(const Credentials& all) {
   std::vector<Credential> lasting;
   for (const auto& [id, each] : all) {
-    if (each.kind != CredentialKind::kToken) lasting.push_back(each);
+    if (each.kind != CredentialKind::kToken && each.kind != CredentialKind::kInvitation)
+      lasting.push_back(each);
   }
   return of_revoked_names(std::move(lasting));
 }

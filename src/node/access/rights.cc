@@ -62,6 +62,8 @@ Grant parse_grant(std::string_view text) {
     }
     from = end + 1;
   }
+  if ((grant.rights & bit(Right::kManage)) != 0) grant.rights |= kOfOperators;
+  if ((grant.rights & bit(Right::kRollBack)) != 0) grant.rights |= bit(Right::kBookmark);
   return grant;
 }
 
@@ -163,6 +165,15 @@ bool has_all_rights_of(const Identity& maker, const Identity& made) {
     const Grant grant = parse_grant(text);
     return (grant.rights & grantable_to(made.role) & ~rights_in(maker, grant.pattern)) == 0;
   });
+}
+
+std::vector<std::string> patterns_with(const Identity& who, Right right) {
+  std::vector<std::string> patterns;
+  for (const std::string& text : who.groups) {
+    const Grant grant = parse_grant(text);
+    if ((grant.rights & grantable_to(who.role) & bit(right)) != 0) patterns.emplace_back(grant.pattern);
+  }
+  return patterns;
 }
 
 bool has_right_throughout(const Identity& who, Right right, const std::vector<std::string>& grants) {

@@ -18,8 +18,8 @@ enum class Right : uint8_t {
   kRead,      // The bytes of history: restore, serve, mount, diff, files and images.
   kClone,     // For a person, to give a host a point. For a host, to fill a disk from one that it was given.
   kBookmark,  // To create and pin bookmarks.
-  kRollBack,  // To change live volumes: rollback and repair.
-  kManage,    // To create, change and delete the group and its volumes, unpin and delete, and invite hosts.
+  kRollBack,  // To change live volumes: rollback and repair. It brings kBookmark, for the way back.
+  kManage,    // To create, change and delete the group, and to invite hosts to it. It brings those above.
   kProtect,   // For a host, to serve volumes of the group.
   kAdminister,  // Nodes, credentials, collection and the audit log. No limited identity has it.
 };
@@ -37,6 +37,9 @@ void check_grants(Role role, const std::vector<std::string>& grants);
 
 // Whether `maker` has every right that `made` has, in every group that could ever exist.
 bool has_all_rights_of(const Identity& maker, const Identity& made);
+
+// Those of a limited identity that give it this right.
+std::vector<std::string> patterns_with(const Identity& who, Right right);
 
 // Whether `who` has `right` in every group that one of `grants` could match. No grants match all groups.
 bool has_right_throughout(const Identity& who, Right right, const std::vector<std::string>& grants);

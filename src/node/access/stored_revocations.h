@@ -9,7 +9,8 @@ namespace varve {
 bool is_revoked_in(const Credentials& all, const Identity& holder);
 
 // Throws kDenied if that certificate, or a renewal of it, is revoked.
-void require_renewable(const Credentials& all, const std::string& pem);
+void require_renewable(const Credentials& all, const Identity& holder);
+Identity holder_in(const std::string& pem);  // Its name and serial.
 
 // What the list gets for a certificate, and for the one for etcd beside it.
 std::vector<Credential> entries_for(const RecordCertificateRequest& request, bool is_self_listed);

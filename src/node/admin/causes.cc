@@ -112,6 +112,8 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "A host was told to protect {}, but there is no such group, or that volume is another host's",
      "Its disk is not protected. Mend the name on that host, or create the group, and start its splitter "
      "again."},
+    {kHostIdle, "host-idle", kWarning, kNone, "", "No volume is protected on {}, though enrolled",
+     "Start `varve protect` there. If a host is not needed, end it with `varve credentials revoke HOST`."},
     {kUnanswered, "unanswered", kWarning, kNone, "",
      "No news of {} came in time, so trouble there would not be listed",
      "Ask again. If it lasts, check the load on the nodes and on etcd."},

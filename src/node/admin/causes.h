@@ -46,6 +46,7 @@ enum class Cause : uint8_t {
   kNodeSlow,
   kHostTrouble,
   kVolumeRefused,
+  kHostIdle,
   kUnanswered,
   kRollingBack,
   kFirstCopy,

@@ -200,6 +200,21 @@ void examine_failed_volumes(ClusterReport& report) {
   }
 }
 
+// A group without a leader does not say whose volumes it has. A second site has hosts long before any group.
+void examine_idle_hosts(ClusterReport& report) {
+  if (report.groups.empty()) return;
+  std::set<std::string_view> serving;
+  for (const GroupReport& group : report.groups) {
+    if (!group.log) return;
+    for (const auto& [id, volume] : group.state().volumes) serving.insert(volume.host);
+  }
+  for (const EnrolledHost& host : report.hosts) {
+    if (host.expires > report.time && !host.has_hidden_groups && !host.awaits_its_config &&
+        !serving.contains(host.record.name))
+      report.symptoms.push_back({kHostIdle, host.record.name});
+  }
+}
+
 void examine_shipping(GroupReport& group, const ClusterReport& report) {
   const ShipStatus& ship = group.ship;
   const Duration lag = ship.lag.value_or(Duration::max());
@@ -293,6 +308,7 @@ void diagnose(ClusterReport& report) {
     examine_drill(group, report);
   }
   examine_failed_volumes(report);
+  examine_idle_hosts(report);
   examine_damage(report);
   for (const NodeReport& node : report.nodes) examine_node(node, report, report.symptoms);
   for (const Address& member : report.silent_etcd_members)

@@ -2,10 +2,13 @@
 
 #include "base/util/names.h"
 #include "clients/etcd/table.h"
+#include "config/pki.h"
 #include "node/access/credential_list.h"
 
 namespace varve {
 namespace {
+
+constexpr Duration kTimeToSetUp = 1h;
 
 std::string host_key(std::string_view name) { return fmt::format("hosts/{}", name); }
 
@@ -39,9 +42,18 @@ Task<std::vector<EnrolledHost>> list(Kv& kv) {
   std::map<std::string, EnrolledHost> hosts;
   const auto credentials = co_await load_all<Credential>(kv, credential_key(""));
   const auto expiries = certificate_expiries(credentials);
+  std::map<std::string, Timestamp> last_expiry;
   for (const Credential& credential : credentials) {
-    if (credential.holder.role != Role::kHost) continue;
+    if (credential.holder.role != Role::kHost || credential.kind != CredentialKind::kCertificate) continue;
     EnrolledHost& host = hosts[credential.holder.name];
+    if (Timestamp& latest = last_expiry[credential.holder.name];
+        !credential.revoked && credential.expires > latest) {
+      latest = credential.expires;
+      host.groups = credential.holder.groups;
+      // The list has no time of issue. A host that has joined has listed itself.
+      host.awaits_its_config = !credential.self_listed &&
+                               abs(latest - kCertificateLifetime - runtime().wall_time()) < kTimeToSetUp;
+    }
     host.record.name = credential.holder.name;
     const auto expiry = expiries.find({credential.holder.name, Role::kHost});
     host.is_revoked = expiry == expiries.end();

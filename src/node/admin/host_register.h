@@ -17,6 +17,9 @@ struct EnrolledHost {
   HostRecord record;
   std::optional<Timestamp> expires;  // As certificate_expiries() gives it.
   bool is_revoked = false;           // All of its certificates are.
+  std::vector<std::string> groups;   // The grants of the one that expires last.
+  bool has_hidden_groups = false;    // It may serve some that the caller cannot see.
+  bool awaits_its_config = false;    // It was enrolled with the cluster file just now.
 };
 
 Task<std::vector<HostRecord>> load_host_records(Kv& kv);

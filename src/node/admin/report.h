@@ -81,6 +81,7 @@ struct ClusterReport {
   std::vector<FailedVolume> failed_volumes;
   std::string doubt_of_revocations;
   std::vector<ListedObject> strays;
+  std::vector<EnrolledHost> hosts;                // Only in a survey of all groups.
   std::vector<Symptom> symptoms;                  // Of the cluster and its nodes. Each group has its own.
   std::map<std::string, std::string> unanswered;  // The error, by what was asked about.
 
@@ -101,6 +102,7 @@ struct SurveyOptions {
   bool with_groups = true;
   bool with_history = false;  // Fill in GroupReport::stored, which may read the store.
   Duration patience = 15s;    // For reaching any node. Those that then stay silent are reported as such.
+  Identity who;  // For a node that asks on behalf of someone: the report has only what they may see.
 };
 
 // One node's failure to reach etcd may be its own, so etcd is down only if no node reaches it. Later

@@ -2,8 +2,10 @@
 #include <algorithm>
 #include <set>
 
+#include "node/access/rights.h"
 #include "node/admin/diagnosis.h"
 #include "node/admin/keepers.h"
+#include "node/admin/visibility.h"
 #include "node/log/each_log.h"
 
 namespace varve {
@@ -132,6 +134,10 @@ Task<> ask_drills_and_collector(ClusterClient& cluster, ClusterReport& report) {
   report.collector = co_await cluster.call_any(CollectorStatusRequest{}, kGroupPatience);
 }
 
+Task<> ask_hosts(ClusterClient& cluster, ClusterReport& report) {
+  report.hosts = co_await cluster.call_any(ListHostsRequest{}, kGroupPatience);
+}
+
 Task<> ask_etcd(ClusterClient& cluster, ClusterReport& report) {
   report.silent_etcd_members = co_await cluster.call_any(SilentEtcdMembersRequest{}, kGroupPatience);
 }
@@ -162,6 +168,16 @@ Task<> leave_out_deleted(ClusterClient& cluster, std::string only_group, Cluster
   }
 }
 
+void hide_rest_from(const Identity& who, ClusterReport& report) {
+  hide_from(who, report.drills);
+  hide_from(who, report.hosts);
+  if (report.collector) hide_from(who, *report.collector);
+  for (NodeReport& node : report.nodes) {
+    hide_from(who, node.shipped);
+    if (node.store) hide_from(who, *node.store);
+  }
+}
+
 }  // namespace
 
 Task<Inventory> take_inventory(ClusterClient& cluster, SurveyOptions options) {
@@ -182,7 +198,9 @@ Task<Inventory> take_inventory(ClusterClient& cluster, SurveyOptions options) {
 }
 
 Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
-  const Inventory inventory = co_await take_inventory(cluster, options);
+  if (!options.group.empty()) require_right(options.who, Right::kSee, options.group);
+  Inventory inventory = co_await take_inventory(cluster, options);
+  hide_from(options.who, inventory);
   ClusterReport report{.etcd_answered = inventory.etcd_answered,
                        .bucket_trouble = inventory.bucket_trouble,
                        .failed_volumes = inventory.failed_volumes,
@@ -220,7 +238,10 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   if (options.with_groups && report.etcd_answered) {
     questions.push_back(
         or_unanswered(ask_drills_and_collector(cluster, report), "drills and collection", report));
-    if (options.group.empty()) questions.push_back(or_unanswered(ask_etcd(cluster, report), "etcd", report));
+    if (options.group.empty()) {
+      questions.push_back(or_unanswered(ask_etcd(cluster, report), "etcd", report));
+      questions.push_back(or_unanswered(ask_hosts(cluster, report), "the enrolled hosts", report));
+    }
   }
   if (!report.etcd_answered) questions.push_back(ask_why_etcd_is_unused(cluster, report));
   for (size_t index = 0; index < report.nodes.size(); ++index) {
@@ -236,6 +257,7 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   co_await leaders.ask<ShipStatusRequest>(groups_where(report, has_leader), &GroupReport::ship,
                                           kGroupPatience);
   co_await leave_out_deleted(cluster, options.group, report);
+  hide_rest_from(options.who, report);
   diagnose(report);
   date_symptoms(report, seen);
   co_return report;

@@ -60,6 +60,8 @@ class Desk {
     serve<DescribeUpgradeRequest>(kViewersAndUp, [this](auto, auto) { return describe(); });
     turn_away<HealthRequest>();
     turn_away<LocateRequest>();
+    for (const auto method : {StandByRequest::kMethod, HealthRequest::kMethod, LocateRequest::kMethod})
+      server_.open_to_limited(method);
   }
 
   ~Desk() { server_.stop(); }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "clients/net/role.h"
+#include "node/access/rights.h"
 
 namespace varve {
 
@@ -20,7 +21,9 @@ void FrameServer::on_frame(WireLink& link, const Bytes& bytes) {
   try {
     if (const auto* writes = std::get_if<WritesFrame>(&frame.body);
         writes != nullptr && sender.role == Role::kHost) {
-      supervisor_.find(writes->group).admission->receive(link, frame, records_);
+      const Supervisor::Led led = supervisor_.find(writes->group);
+      if (sender.is_limited()) require_right(sender, Right::kProtect, led.leader->group().name);
+      led.admission->receive(link, frame, records_);
     } else if (std::holds_alternative<AppendFrame>(frame.body) && sender.role == Role::kNode) {
       copies_.receive(link, frame, records_);
     } else {

@@ -4,6 +4,7 @@
 #include "node/admin/host_report.h"
 #include "node/admin/report_json.h"
 #include "node/admin/trend.h"
+#include "node/admin/visibility.h"
 #include "node/web/metrics.h"
 #include "node/web/routes.h"
 
@@ -28,6 +29,7 @@ json describe_each(const auto& items) {
 
 Task<ClusterReport> survey_for(ApiCall& call, SurveyOptions options = {}) {
   options.patience = kWebPatience;
+  options.who = call.who;
   return survey(call.backend.cluster, options);
 }
 
@@ -71,7 +73,8 @@ Task<WebResponse> list_groups(ApiCall& call) {
 }
 
 Task<WebResponse> list_hosts(ApiCall& call) {
-  const auto enrolled = co_await call.backend.cluster.call_any(ListHostsRequest{}, kWebPatience);
+  auto enrolled = co_await call.backend.cluster.call_any(ListHostsRequest{}, kWebPatience);
+  hide_from(call.who, enrolled);
   const ClusterReport report = co_await survey_for(call);
   co_return co_await large_json_response([&] { return describe_each(report_hosts(enrolled, report)); });
 }
@@ -158,7 +161,7 @@ std::vector<ApiRoute> reading_routes() {
        .path = "/metrics",
        .name = "getMetrics",
        .summary = "The metrics, for Prometheus",
-       .access = kCluster,
+       .access = kToken,
        .right = Right::kSee,
        .reply = "text/plain",
        .handle = get_metrics},
@@ -166,7 +169,7 @@ std::vector<ApiRoute> reading_routes() {
        .path = "/api/v1/status",
        .name = "getStatus",
        .summary = "As `varve status --json`",
-       .access = kCluster,
+       .access = kToken,
        .right = Right::kSee,
        .query = history,
        .handle = get_status},
@@ -174,7 +177,7 @@ std::vector<ApiRoute> reading_routes() {
        .path = "/api/v1/hosts",
        .name = "listHosts",
        .summary = "As `varve host list --json`",
-       .access = kCluster,
+       .access = kToken,
        .right = Right::kSee,
        .reply = "object[]",
        .handle = list_hosts},
@@ -182,7 +185,7 @@ std::vector<ApiRoute> reading_routes() {
        .path = "/api/v1/trend",
        .name = "getTrend",
        .summary = "The last day's lag, backlog, rate of writes and reduction",
-       .access = kCluster,
+       .access = kToken,
        .right = Right::kSee,
        .reply = "object[]",
        .handle = get_trend},
@@ -198,7 +201,7 @@ std::vector<ApiRoute> reading_routes() {
        .path = "/api/v1/groups",
        .name = "listGroups",
        .summary = "As `varve group list --json`",
-       .access = kCluster,
+       .access = kToken,
        .right = Right::kSee,
        .query = history,
        .reply = "Group[]",

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/access/invitations.h"
 #include "node/admin/admin_service.h"
 #include "node/admin/audited_calls.h"
 #include "node/admin/damage_follower.h"
+#include "node/admin/limited_calls.h"
 #include "node/admin/membership.h"
 #include "node/admin/store_watch.h"
 #include "node/admin/trend.h"
@@ -17,6 +19,7 @@
 #include "node/collect/roll_call.h"
 #include "node/control/control_service.h"
 #include "node/history/drills.h"
+#include "node/history/limited_history.h"
 #include "node/history/recent_uploads.h"
 #include "node/history/service.h"
 #include "node/hosts/bookmark_schedule.h"
@@ -76,6 +79,10 @@ class WiredNode : public Node {
             kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); },
             [this] { return logs_->is_time_agreed(); }),
         audit_(name_, kv_, parts.journal_disk, server_, [this] { return logs_->cluster_time(); }),
+        limited_history_({link_.store(Purpose::kRestore), parts.bucket.key}, cluster_, audit_, server_),
+        invitations_(
+            {kv_, *directory_, credentials_, audit_, parts.signer, [this] { return logs_->cluster_time(); }},
+            server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),
         upgrade_(kv_, parts.self.release, server_),
@@ -91,6 +98,7 @@ class WiredNode : public Node {
     serve_burials(kv_, parts.bucket, server_);
     serve_strays(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
+    admit_limited_callers(server_, *directory_);
     history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
     credentials_.has_adopted = [this]() -> Task<bool> { co_return (co_await load_owner(kv_)).value.era > 0; };
     // A recovered cluster has its revocations back by the time that it has its history.
@@ -145,6 +153,8 @@ class WiredNode : public Node {
   RollCallAnswerer roll_call_;
   CredentialList credentials_;
   AuditLog audit_;
+  LimitedHistory limited_history_;
+  Invitations invitations_;
   Trend trend_;
   AdminService admin_;
   UpgradeService upgrade_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/io/disk.h"
+#include "clients/net/tls_network.h"
 #include "node/access/credential_list.h"
 #include "node/collect/collector.h"
 #include "node/history/service.h"
@@ -35,7 +36,8 @@ class Node {
     CollectOptions collect;
     Duration trend_period{};  // Zero to keep no trend, and not to watch the store.
     RefreshOptions refresh;
-    std::string boot;  // Names its monotonic clock. Empty if that cannot be told.
+    std::string boot;       // Names its monotonic clock. Empty if that cannot be told.
+    TlsCredentials signer;  // The node's own, with which it signs for hosts that join.
   };
 
   // Returns once it is listening, which waits for etcd.

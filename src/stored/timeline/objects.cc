@@ -46,6 +46,11 @@ Bytes open_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& 
   return expand_column(envelope.content, kGiB);
 }
 
+Bytes reseal_block(const Key& from, const Key& to, ObjectId object, uint32_t offset, const Bytes& sealed) {
+  const std::string place = place_of(object, offset);
+  return encrypt(to, place, decrypt(from, place, sealed).view());
+}
+
 Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range) {
   const std::string key = timeline_key(id);
   std::optional<Bytes> content;

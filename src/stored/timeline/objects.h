@@ -14,6 +14,9 @@ namespace varve {
 Bytes seal_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& content, bool compress);
 Bytes open_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& sealed);
 
+// The same block under another key, at the same length.
+Bytes reseal_block(const Key& from, const Key& to, ObjectId object, uint32_t offset, const Bytes& sealed);
+
 Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range = {});
 
 // An object that is one plain struct.

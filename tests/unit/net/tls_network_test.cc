@@ -68,6 +68,51 @@ TEST_F(Tls, EachSideLearnsWhoTheOtherIs) {
   EXPECT_EQ(far->peer().role, Role::kHost);
 }
 
+TEST_F(Tls, OnlyANodeOfTheClusterSignsAndOnlyForAHost) {
+  const auto signed_by = [&](const TlsCredentials& signer, const std::string& role, Duration ago = 0s) {
+    const std::string key = create_key();
+    return TlsCredentials{
+        authority.certificate,
+        sign_as_node({signer.certificate, signer.key}, {"db7", role, {}, {"dev-*", "a:clone"}},
+                     public_key_of(key), std::chrono::system_clock::now() - ago, 1h),
+        key};
+  };
+  const TlsCredentials node = issue("node");
+  loop.run([&]() -> Task<> {
+    for (const TlsCredentials& unfit :
+         {signed_by(node, "admin"), signed_by(node, "node"), signed_by(host, "host"),
+          signed_by(issue("admin"), "host"), signed_by(issue_by(create_authority("test"), "node"), "host"),
+          signed_by(node, "host", 2h), issue_by({node.certificate, node.key}, "host")}) {
+      EXPECT_EQ(co_await try_pair(node, unfit), ErrorCode::kDenied);
+    }
+    client.renew(signed_by(node, "host"));
+    co_await link();
+  });
+  EXPECT_EQ(far->peer().groups, (std::vector<std::string>{"dev-*", "a:clone"}));
+  EXPECT_EQ(far->peer().signer_serial, inspect_certificate(node.certificate).serial);
+}
+
+TEST_F(Tls, AGuestIsKnownByItsKeyAndBelievesOnlyThePinnedAuthority) {
+  const KeyPair pair = credentials_of_guest({1});
+  const TlsCredentials guest{public_key_of(authority.certificate), pair.certificate, pair.key};
+  const std::string id = key_digest(public_key_of(pair.key));
+  server.refuse_revoked(
+      [&](const Identity& peer) { return peer.role != Role::kInvited || peer.serial != id; });
+  loop.run([&]() -> Task<> {
+    EXPECT_EQ(co_await try_pair(issue("node"), guest), ErrorCode::kDenied);  // It has no list of invitations.
+    client.renew(guest);
+    co_await link();
+    const KeyPair other = credentials_of_guest({2});
+    client.renew({guest.authority, other.certificate, other.key});
+    EXPECT_EQ(co_await failure_of(client.connect(address)), ErrorCode::kDenied);
+    client.renew(guest);
+    for (const TlsCredentials& unfit : {issue_by(create_authority("test"), "node"), host}) {
+      server.renew(unfit);
+      EXPECT_EQ(co_await failure_of(client.connect(address)), ErrorCode::kDenied);
+    }
+  });
+}
+
 TEST_F(Tls, KeysAreRenewedWhileBothDirectionsAreFull) {
   std::array<int, 2> sockets{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
