@@ -181,3 +181,21 @@ This holds for any design that stores a write before a machine outside the pause
 Those cost a message for each write. They do not have the same case again: with most nodes paused beside the host, it is the limit of most clocks that are wrong.
 
 Both cases were refused before, together with every power cut, and are now served with a wrong time. No test shows them: the ones that are cited leave the paused clocks behind at the boot.
+
+## What the one design costs
+
+A paused machine has no clock that shows the pause, and any minority may be paused with the host. So only one rule mends both cases: label a write only after a round of readings, begun after it arrived, that most nodes have borne out.
+Waiting only with the acknowledgement is not enough, since the stored write keeps its early label.
+
+It was tried for its cost, with `raise_alarm()` at the top of `ClusterClock::hear()`. That serves one write at a time, asks every node, and was not run against the tests.
+These are 8 KiB writes with a sync each (`bench.peers --jobs commit8k`), with all nodes on one machine of 32 cores, in three alternating runs:
+
+| Nodes | p50 today, µs | With the rule | Writes a second today | With the rule |
+| --- | --- | --- | --- | --- |
+| 3 | 668 to 717 | 782 to 864 | 1,221 to 1,284 | 1,031 to 1,127 |
+| 12 | 717 to 791 | 995 to 1,204 | 1,060 to 1,179 | 732 to 879 |
+
+A real network adds its round trip, and the messages for each write grow with the cluster. A version that sends less could be cheaper, but not below an answer from half of the nodes. It was not taken, and the row stays.
+
+Nor would it end the kind. Let the paused machines be cut off from the others from their waking until their power fails. The same history without the pause leaves the same disks and clocks. In that one writes must go on, and no time may be refused, since the clocks agree.
+So every design that keeps those two promises has the case with a cut. Nobody else has checked this argument.
