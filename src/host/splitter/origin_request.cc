@@ -88,7 +88,8 @@ void OriginPart::note_resolved(Position found, Timestamp asked) {
 
 OriginChange OriginPart::change(const VolumeView& view, Position found, Timestamp time,
                                 const std::set<std::string>& in_point) const {
-  OriginChange change{claim.from(), found, time, {}, claim.is_of_group && view.id != VolumeId{}};
+  const bool has_history = view.id != VolumeId{} || time != Timestamp{};
+  OriginChange change{claim.from(), found, time, {}, claim.is_of_group && has_history};
   for (const auto& [name, source] : request->volumes) {
     if (name == volume || (!is_added_later && in_point.contains(source))) change.volumes.push_back(name);
   }

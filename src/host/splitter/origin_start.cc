@@ -175,8 +175,11 @@ Task<> fill_from(Replica& replica, const VolumeView& view, OriginPart& part, Dur
   const Range whole{0, origin.size};
   std::vector<Range> pending = is_older ? older->second.written.gaps_in(whole) : std::vector{whole};
   co_await replica.origin.begin(OriginStage::kFilling, origin, std::move(pending), is_older);
-  replica.origin_change = part.change(
-      view, origin.position, is_own_history(origin, view) ? origin.time : Timestamp{}, pinned.volumes);
+  // By its name, since it may have been retired meanwhile.
+  const bool is_of_itself =
+      origin.group_id == view.group.id && part.claim.source == replica.name && !part.is_added_later;
+  replica.origin_change =
+      part.change(view, origin.position, is_of_itself ? origin.time : Timestamp{}, pinned.volumes);
 }
 
 // The start of a half-filled disk is likely to be right.

@@ -31,11 +31,20 @@ bool may_be_written_alone(const GroupState& state, const VolumeState& volume) {
          (volume.may_start_alone || *volume.vouched_until < state.time - kVouchesWithin);
 }
 
+// The point has a volume of that name, if it has a time. Of one that the state has forgotten, it may lack any
+// write.
+bool was_retired_behind(const GroupState& state, const std::string& name, const OriginChange& change) {
+  if (change.time == Timestamp{}) return false;
+  if (const auto written = state.retired_writes.find(name); written != state.retired_writes.end())
+    return written->second > change.time;
+  return !state.find_volume(name);
+}
+
 // If not, its volumes only go on from where they were, and nothing can mix.
 bool takes_back(const GroupState& state, const OriginChange& change) {
   return std::ranges::any_of(change.volumes, [&](const std::string& name) {
     const std::optional<VolumeId> id = state.find_volume(name);
-    return id && is_behind(state.volumes.at(*id), change);
+    return (id && is_behind(state.volumes.at(*id), change)) || was_retired_behind(state, name, change);
   });
 }
 

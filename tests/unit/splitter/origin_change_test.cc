@@ -73,6 +73,58 @@ TEST(OriginChange, ItIsRefusedWhileAnotherHostsOldSplitterRunsAndNamesTheWayOn) 
   }
 }
 
+// Only that bookmark lets a host read a volume that it no longer has.
+Task<std::string> give_point(Estate& estate) {
+  const std::string name = bookmark_for_host("host");
+  co_await bookmark(estate, name);
+  co_return name;
+}
+
+TEST(OriginChange, ARetiredVolumeThatWasWrittenSinceTakesTheOtherHostsBackToo) {
+  with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+    co_await hosts.scribble();
+    const Images then = hosts.primaries();
+    const std::string point = co_await give_point(estate);
+    co_await hosts.scribble();
+    co_await hosts.one.stop();
+    co_await retire(estate, "v");
+    go_back(estate, hosts.one, Bytes(std::string(then.at("v").size(), '\0')));
+    hosts.one.options = {.claims = {{"g", point}}, .fills = true};
+    std::string refusal;
+    hosts.one.options.on_failure = [&](auto&, std::string_view reason) { refusal = reason; };
+    co_await expect_refused(hosts.one);
+    EXPECT_THAT(refusal, testing::HasSubstr("Stop that splitter first"));
+    co_await hosts.other.stop();
+    co_await hosts.one.start();
+    co_await sleep_for(1min);
+    EXPECT_FALSE(co_await hosts.history_at(co_await Estate::moment()));
+    co_await expect_refused(hosts.other);
+    go_back(estate, hosts.other, {});
+    hosts.other.options.claims["g"] = point;
+    co_await hosts.other.protect();
+    EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == then);
+  });
+}
+
+TEST(OriginChange, ARetiredVolumeReturnsBesideARunningSplitterIfItLosesNoWriteOrIsNamedAlone) {
+  for (const bool is_named_alone : {false, true}) {
+    with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
+      co_await hosts.scribble();
+      const Bytes then = hosts.one.primary->content();
+      const std::string point = co_await give_point(estate);
+      if (is_named_alone) co_await hosts.one.scribble(5);
+      co_await hosts.other.scribble(5);
+      co_await hosts.one.stop();
+      co_await retire(estate, "v");
+      go_back(estate, hosts.one, {});
+      hosts.one.options.claims = {{is_named_alone ? "g/v" : "g", point}};
+      co_await hosts.one.protect();
+      const Images chosen{{"v", then}, {"w", hosts.other.primary->content()}};
+      EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == chosen);
+    });
+  }
+}
+
 TEST(OriginChange, AVolumeThatWentBackToThePointBeforeAndWasWrittenAgainMustGoBackAgain) {
   with_two_hosts([&](Estate& estate, TwoHosts& hosts) -> Task<> {
     const Images then = co_await work_past_a_bookmark(estate, hosts);
