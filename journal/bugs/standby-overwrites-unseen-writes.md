@@ -1,6 +1,6 @@
 # A standby overwrites writes that it cannot see
 
-**Found by** a model, by reading its own [fix](standby-overwrites-a-shared-disk.md). **State:** fixed in part.
+**Found by** a model, by reading its own [fix](standby-overwrites-a-shared-disk.md). **State:** fixed but for a limit.
 
 ## How it showed
 
@@ -56,4 +56,39 @@ Two steps fail.
   The other machine would then get an error, and lose no acknowledged write. Its failover would have to release the standby first, which the manual asks anyway.
 - **Zeros over a part that was copied** are another program's data, and are told by a durable note of how far the copy has got. A crash leaves only the last batch in doubt, and not the whole device.
 
-The row keeps those two. The unit test writes zeros over zeros, so it shows the limit, and the row has none.
+Both are mended below. The unit test writes zeros over zeros, so it shows the limit.
+
+## Reserving the disk
+
+A standby now reserves a disk from just before a step or a first copy writes it, until it closes it. It does not while it only fetches or reads, since a reservation outlasts a kill, and would then hold up a failover to another machine for no gain.
+The next step ends one that was left, and so does `--release`.
+
+We tried that code in an emulated guest, with Linux 6.1, on one disk of the kernel's SCSI target that three initiators shared.
+
+| Trial | Result |
+| --- | --- |
+| One initiator reserves | Its writes pass, and another's are refused. That one cannot reserve either. Afterwards both write, and no key is left |
+| The holder is killed | The other stays refused, until the first reserves again and lets go |
+| A multipath device over two of them | Its writes pass, and the third's are refused. The first form left a key behind: ending the reservation makes the second path report that, and a second try stops at the first path. It now ends without naming the key |
+| A partition, and a logical volume | Neither is reserved. By our reading the kernel would reserve the whole disk below, and so stop other machines' use of its other parts |
+
+A machine that is registered with another key, as cluster software does, is left as it is, and the step goes on unreserved. NVMe was not tried, nor a whole standby on such a disk.
+
+A device is also read around the page cache now. By reading, pages that the kernel had read ahead could hide a write that another machine had made since.
+
+## Zeros over what was copied
+
+`wipefs` is the usual case: it zeroes a few bytes. The copy now records a checksum of each page that it has written, once that is synced, and replaces no page that has changed since.
+
+| Option | Why not |
+| --- | --- |
+| How far the copy has got | It goes in the order of packs, not of addresses |
+| A list of the ranges that were copied | A scattered terabyte has tens of millions, and after several tries each needs its moment too |
+| One sum of all pages, checked when the copy goes on | Zeros that land after that check would still be overwritten |
+| **Four bytes for each page, in a sparse file** | Built. It takes up to a thousandth of the volume until the copy ends, and two syncs for each batch |
+
+A first copy of 768 MiB to a loop device took 7.6 and 10.4 s, against 11.8 and 8.4 s without it, on a machine with a load of about 100. So we could not measure a cost.
+
+A stop or a failure records the pages that were being written. A kill or a power cut cannot, which is the doubt that the reader left: in one history the standby's write to a page lands and another program zeroes it, and in the other that write never lands. The device and the record are the same.
+
+The tests are those of `Reservation`, `StandbySafety.LeavesAnotherProgramsZerosInWhatItsFirstCopyHadWritten` and `StandbySafety.KnowsAlsoTheWritesOfAFirstCopyThatAFailureHasCutShort`.

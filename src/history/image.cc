@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/io/aligned.h"
 #include "base/io/in_use.h"
 #include "base/util/units.h"
 
@@ -39,7 +40,7 @@ Image::Image(const std::filesystem::path& path, Others others)
   struct statx facts{};
   if (::statx(file_.number(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 &&
       facts.stx_dio_offset_align != 0 && facts.stx_dio_offset_align <= kPage) {
-    direct_.emplace(path, O_WRONLY | O_DIRECT);
+    direct_.emplace(path, O_RDWR | O_DIRECT);
   }
 }
 
@@ -56,7 +57,9 @@ void Image::resize(uint64_t size) const {
     throw_errno(fmt::format("cannot make {} {} long", path().string(), format_size(size)));
 }
 
+// Another machine may have written a device since its pages were read ahead.
 Bytes Image::read(Range range) const {
+  if (is_device_ && direct_) return read_aligned(*direct_, range.offset, range.length);
   Bytes content = file_.read(range.offset, range.length);
   ::posix_fadvise(file_.number(), static_cast<off_t>(range.offset), static_cast<off_t>(range.length),
                   POSIX_FADV_DONTNEED);

@@ -43,6 +43,10 @@ class StandbyDisk : public ComparedDisk {
   virtual Task<> unreserve() = 0;
   virtual Task<uint64_t> free_room() = 0;
 
+  // From now until it is closed, a device that can do so refuses other machines' writes. Closing it also
+  // ends what a killed process has left of that.
+  virtual Task<> keep_others_out() { co_return; }
+
   // In order of address.
   virtual Task<> write(std::span<const Filled> parts) = 0;
   virtual Task<> zero(Range range) = 0;

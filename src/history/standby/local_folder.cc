@@ -216,6 +216,7 @@ Task<std::optional<Held>> LocalFolder::release() {
   }
   if (!is_released()) co_await mark(kReleased);  // The lock's last holder was taking the disks back.
   StandbyNote note = co_await load_note(*this);
+  if (!note.pending) co_await end_reservations(*this, note);
   // A kill has left stamps that allow any write, and they must show the splitter's.
   const auto is_open = [](const auto& disk) { return disk.second.changes.empty(); };
   if (!note.pending && std::ranges::any_of(note.disks, is_open)) {

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/io/identity.h"
+#include "base/io/reservation.h"
 #include "base/runtime/background.h"
 #include "history/image.h"
 
@@ -86,10 +87,15 @@ void sync_all(const Descriptor& file, std::string_view failure) {
   if (::fsync(file.number()) != 0) throw_errno(fmt::format("{} {}", failure, file.path().string()));
 }
 
+struct ReservedImage : Image {
+  using Image::Image;
+  std::unique_ptr<Reservation> reservation;
+};
+
 class LocalImage : public StandbyDisk {
  public:
   explicit LocalImage(const fs::path& path)
-      : image_(std::make_shared<Image>(path, Others::kMayRead)),
+      : image_(std::make_shared<ReservedImage>(path, Others::kMayRead)),
         identity_(lasting_identity_of(path, image_->is_device())),
         size_(image_->file().size()) {}
 
@@ -107,6 +113,10 @@ class LocalImage : public StandbyDisk {
     return run([size](Image& image) {
       if (image.file().size() != size) image.resize(size);
     });
+  }
+  Task<> keep_others_out() override {
+    if (!is_device() || std::exchange(has_asked_to_reserve_, true)) co_return;
+    co_await run([](ReservedImage& image) { image.reservation = Reservation::take(image.file()); });
   }
   Task<> write(std::span<const Filled> parts) override {
     return run(
@@ -163,13 +173,14 @@ class LocalImage : public StandbyDisk {
 
  private:
   template <class Work>
-  Task<std::invoke_result_t<Work, Image&>> run(Work work) {
+  Task<std::invoke_result_t<Work, ReservedImage&>> run(Work work) {
     return in_background([image = image_, work = std::move(work)] { return work(*image); });
   }
 
-  std::shared_ptr<Image> image_;
+  std::shared_ptr<ReservedImage> image_;
   std::string identity_;
   uint64_t size_;
+  bool has_asked_to_reserve_ = false;
 };
 
 }  // namespace

@@ -15,6 +15,15 @@ constexpr const char* kSpareFile = "spare";
 constexpr uint64_t kLeastSpare = 32 * kKiB;
 constexpr uint64_t kSparePerVolume = kKiB;
 
+std::set<std::string> volumes_in_hand(const StandbyNote& note) {
+  std::set<std::string> volumes;
+  for (const auto& [volume, identity] : note.filling) volumes.insert(volume);
+  for (const auto& [volume, left] : note.disks) {
+    if (left.changes.empty()) volumes.insert(volume);
+  }
+  return volumes;
+}
+
 }  // namespace
 
 StandbyNote decode_note(const Bytes& stored) { return decode<StandbyNote>(kNoteKind.open(stored)); }
@@ -57,6 +66,17 @@ Task<> keep_room_for_note(Folder& folder, size_t volumes) {
   if (spare->size() < room) co_await spare->resize(room);
 }
 
+Task<> end_reservations(Folder& folder, const StandbyNote& note) {
+  for (const std::string& volume : volumes_in_hand(note)) {
+    try {
+      const auto disk = co_await folder.open(image_name(volume));
+      co_await disk->keep_others_out();
+    } catch (const Error& error) {
+      spdlog::debug("{} may stay reserved: {}", folder.path_of(image_name(volume)), error.what());
+    }
+  }
+}
+
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
   if (!note.pending || !note.held) co_return;
   if (!note.changed.empty()) throw written_by_another(folder, note.changed);
@@ -79,7 +99,10 @@ Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
                   folder.path_of(image_name(volume.name)), kHowToTakeBack);
     }
   }
-  for (const auto& [id, volume] : volumes) co_await disks[id]->resize(volume.size);
+  for (const auto& [id, volume] : volumes) {
+    co_await disks[id]->keep_others_out();
+    co_await disks[id]->resize(volume.size);
+  }
   const auto file = co_await folder.state().open(kRedoFile);
   std::optional<VolumeId> changed;
   try {

@@ -76,6 +76,9 @@ Task<> keep_room_for_note(Folder& folder, size_t volumes);
 // Does the note's pending step, if it has one. It opens those of the disks that it is not given.
 Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks = {});
 
+// Lets other machines write the devices that a killed standby was writing, as far as they can be opened.
+Task<> end_reservations(Folder& folder, const StandbyNote& note);
+
 // The end of a refusal.
 constexpr std::string_view kHowToTakeBack =
     "To overwrite the group's disks, after saving what differs, run the standby with --take-back --once";

@@ -64,12 +64,16 @@ RedoBatch decode_batch(const Bytes& encoded, const Shapes& volumes) {
   return batch;
 }
 
-Task<> write_batch(const RedoBatch& batch, const OpenDisks& disks) {
-  for (const auto& [volume, range] : batch.zeros) co_await disks.at(volume)->zero(range);
-  for (const auto& [volume, disk] : disks) {
-    const std::span<const Filled> parts = writes_to(volume, batch);
-    if (!parts.empty()) co_await disk->write(parts);
+Task<> write_part(const RedoBatch& batch, VolumeId volume, StandbyDisk& disk) {
+  for (const auto& [id, range] : batch.zeros) {
+    if (id == volume) co_await disk.zero(range);
   }
+  const std::span<const Filled> parts = writes_to(volume, batch);
+  if (!parts.empty()) co_await disk.write(parts);
+}
+
+Task<> write_batch(const RedoBatch& batch, const OpenDisks& disks) {
+  for (const auto& [volume, disk] : disks) co_await write_part(batch, volume, *disk);
 }
 
 Task<> Redo::append(RedoBatch batch) {

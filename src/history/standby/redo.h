@@ -38,6 +38,7 @@ RedoBatch decode_batch(const Bytes& encoded, const Shapes& volumes);
 
 using OpenDisks = std::map<VolumeId, std::unique_ptr<StandbyDisk>>;
 
+Task<> write_part(const RedoBatch& batch, VolumeId volume, StandbyDisk& disk);
 Task<> write_batch(const RedoBatch& batch, const OpenDisks& disks);
 
 class Redo {

@@ -94,6 +94,7 @@ class Step {
     for (const VolumeId id : as_left_) note_.disks[volumes_.at(id).name] = {found_[id].identity};
     if (!as_left_.empty()) co_await save_note(folder_, note_);
     for (const auto& [id, volume] : volumes_) {
+      co_await disks_[id]->keep_others_out();
       if (volume.size > disks_[id]->size())
         co_await disks_[id]->reserve(std::vector(1, Range{volume.size - 1, 1}));
     }
@@ -122,10 +123,13 @@ class Step {
 
   Task<> commit() {
     if (consent_.takes_back) co_await folder_.end_release();
+    const auto copies = std::move(note_.copies);
     note_ = {.held = held_, .pending = PendingStep{redo_->length(), renames_}, .pass = note_.pass};
     for (const auto& [id, volume] : volumes_) note_.disks[volume.name] = found_[id];
     hand_.copying.clear();
+    hand_.devices.clear();
     co_await save_note(folder_, note_);
+    for (const auto& [name, copy] : copies) co_await folder_.state().remove(copied_pages_name(name));
     for (const auto& [id, disk] : compared_) co_await disks_[id]->clear_unreadable();
     co_await finish_step(folder_, note_, std::exchange(disks_, {}));
   }
@@ -370,19 +374,30 @@ class Step {
       const std::string& name = volumes_.at(id).name;
       note_.filling[name] = found_[id].identity;
       note_.copies[name] = copy;
+      if (blank_.contains(id)) co_await folder_.state().remove(copied_pages_name(name));
     }
     co_await save_note(folder_, note_);
     for (const auto& [id, copy] : copies_) hand_.copying[id] = volumes_.at(id).name;
-    for (const VolumeId id : all) co_await disks_[id]->resize(volumes_.at(id).size);
+    for (const VolumeId id : all) {
+      co_await disks_[id]->keep_others_out();
+      co_await disks_[id]->resize(volumes_.at(id).size);
+    }
+    std::map<VolumeId, DeviceCopy>& devices = hand_.devices;
+    for (const auto& [id, moments] : copied_from_) {
+      auto record = co_await folder_.state().open(copied_pages_name(volumes_.at(id).name));
+      devices.try_emplace(id, *disks_[id], id, std::move(record), moments);
+    }
     BatchTarget direct;
-    direct.use = [this](RedoBatch batch) -> Task<> {
+    direct.use = [&](RedoBatch batch) -> Task<> {
       std::erase_if(batch.zeros, [this](const auto& zeros) { return blank_.contains(zeros.first); });
-      for (const auto& [id, moments] : copied_from_) {
-        if (co_await replaces_only_parts_of(*disks_[id], id, batch, moments)) continue;
+      for (const VolumeId id : all) {
         const std::string& name = volumes_.at(id).name;
-        co_await leave_alone(name, "another program has written " + folder_.path_of(image_name(name)));
+        if (!devices.contains(id)) {
+          co_await write_part(batch, id, *disks_[id]);
+        } else if (!co_await devices.at(id).write(batch)) {
+          co_await leave_alone(name, "another program has written " + folder_.path_of(image_name(name)));
+        }
       }
-      co_await write_batch(batch, disks_);
     };
     direct.lay_out = [this](Extents runs) -> Task<> {
       for (const Extent& run : runs) co_await disks_[run.volume]->lay_out({run.offset, run.length});
@@ -551,6 +566,7 @@ Task<> put_down(Folder& folder, StepInHand hand) {
     StandbyNote note = co_await load_note(folder);
     for (const auto& [id, name] : hand.copying) {
       co_await hand.disks.at(id)->sync();
+      if (hand.devices.contains(id)) co_await hand.devices.at(id).note_unfinished();
       note.copies[name].changes = (co_await hand.disks.at(id)->stamp()).changes;
     }
     co_await save_note(folder, note);

@@ -1,6 +1,7 @@
 // Takes a group's disks from whatever they hold to one moment, all of them or none.
 #pragma once
 
+#include "history/standby/device_copy.h"
 #include "history/standby/evidence.h"
 #include "history/standby/note.h"
 
@@ -21,6 +22,7 @@ struct StepConsent {
 struct StepInHand {
   OpenDisks disks;
   std::map<VolumeId, std::string> copying;  // The volumes whose first copies it has begun or taken up.
+  std::map<VolumeId, DeviceCopy> devices;   // Of those.
   bool is_writing = false;                  // While this is set, it should not be cancelled.
 };
 

@@ -368,6 +368,45 @@ TEST(StandbySafety, StopsAFirstCopyAtAnotherMachinesWrite) {
   }
 }
 
+// As `wipefs` does, or with whole pages. History may have moved on, and the copy been cut short again.
+TEST(StandbySafety, LeavesAnotherProgramsZerosInWhatItsFirstCopyHadWritten) {
+  for (const size_t length : {size_t{2}, 8 * kKiB}) {
+    for (const int tries : {1, 2}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        Sites sites(estate);
+        co_await sites.begin();
+        co_await sites.folder.put("v.img", zeros(kVolume), true);
+        co_await interrupt_first_copy(sites, true);
+        const Bytes copied = co_await sites.folder.content("v.img");
+        const size_t offset = copied.text().find_first_not_of('\0');
+        if (tries == 2) {
+          co_await sites.write_pages(20);
+          co_await interrupt_first_copy(sites, false);
+        }
+        co_await sites.folder.change_unseen("v.img", offset, zeros(length));
+        const std::string refusal = co_await sites.refusal();
+        EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+        EXPECT_TRUE((co_await sites.folder.content("v.img")).slice(offset, length) == zeros(length));
+      };
+      simulate(body, {}, 1);
+    }
+  }
+}
+
+TEST(StandbySafety, KnowsAlsoTheWritesOfAFirstCopyThatAFailureHasCutShort) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.folder.put("v.img", zeros(kVolume), true);
+    co_await interrupt_first_copy(sites, true);
+    const size_t offset = (co_await sites.folder.content("v.img")).text().find_last_not_of('\0');
+    co_await sites.folder.change_unseen("v.img", offset, zeros(1));
+    const std::string refusal = co_await sites.refusal();
+    EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+  };
+  simulate(body, {}, 2);
+}
+
 // Another machine writes zeros, or else text, where a first copy has not been.
 TEST(KnownIssue, StandbyOverwritesUnseenWrites) {
   expect_known_issue("is_kept", [](bool are_zeros) {
