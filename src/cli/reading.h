@@ -1,6 +1,7 @@
 // What the commands that read history share: the way to it, and the options that choose the way.
 #pragma once
 
+#include "base/runtime/machine.h"
 #include "cli/command.h"
 #include "history/moment.h"
 #include "history/point.h"
@@ -13,7 +14,7 @@ struct ReadingOptions {
   // journal/bugs/store-restore-misses-a-gap.md for what it cannot know.
   std::string kit;
   std::string scratch;
-  uint64_t cache = kGiB;
+  uint64_t cache = cache_that_fits(kGiB);
   // The first read matters more than finding out what the store holds: it uses the nodes' uploads, and sends
   // more spare requests. Off, since that downloads more and can hide a lost pack. It is for serve, mount and
   // bisect, where someone waits. journal/getting-data-back.md has the figures of each part.

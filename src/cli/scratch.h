@@ -10,7 +10,8 @@ std::filesystem::path scratch_parent(std::filesystem::path chosen);
 // A new, private folder that is removed with all that it holds.
 class ScratchFolder {
  public:
-  // Under scratch_parent().
+  // Under scratch_parent(). Unless that was chosen, /tmp or /dev/shm stands in for one that cannot be
+  // written.
   explicit ScratchFolder(std::filesystem::path parent = {});
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;
@@ -19,6 +20,8 @@ class ScratchFolder {
   const std::filesystem::path& path() const { return path_; }
 
  private:
+  bool make_under(const std::filesystem::path& parent);
+
   std::filesystem::path path_;
 };
 

@@ -58,4 +58,10 @@ uint64_t usable_memory(const fs::path& root) {
   return memory;
 }
 
+uint64_t cache_that_fits(uint64_t wanted, uint64_t memory) {
+  constexpr uint64_t kLeast = uint64_t{64} << 20;
+  constexpr uint64_t kShare = 4;
+  return std::min(wanted, std::max(kLeast, memory / kShare / kLeast * kLeast));
+}
+
 }  // namespace varve

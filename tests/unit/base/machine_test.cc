@@ -30,6 +30,13 @@ TEST_F(MachineTest, OnlyTheCoresOfTheAffinityMaskCount) {
   }).join();
 }
 
+TEST_F(MachineTest, ADefaultCacheTakesAQuarterOfTheMemoryAtMostButNoLessThanACommandNeeds) {
+  constexpr uint64_t kMebibyte = 1 << 20;
+  EXPECT_EQ(cache_that_fits(2048 * kMebibyte, 65536 * kMebibyte), 2048 * kMebibyte);
+  EXPECT_EQ(cache_that_fits(2048 * kMebibyte, 600 * kMebibyte), 128 * kMebibyte);
+  EXPECT_EQ(cache_that_fits(2048 * kMebibyte, 100 * kMebibyte), 64 * kMebibyte);
+}
+
 TEST_F(MachineTest, TheLowestLimitOfAControlGroupAndOfThoseAboveItCounts) {
   const std::pair unlimited(usable_cores(root_), usable_memory(root_));
   write("proc/self/cgroup", "0::/system.slice/varve-node.service");
