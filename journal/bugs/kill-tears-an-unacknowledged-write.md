@@ -1,6 +1,6 @@
 # A kill tears an unacknowledged write
 
-**Found by** `test_kills_and_stops_under_load_lose_nothing_and_open_no_gap`, once, under AddressSanitizer at a load of about 200. **State:** fixed in part.
+**Found by** `test_kills_and_stops_under_load_lose_nothing_and_open_no_gap`, once, under AddressSanitizer at a load of about 200. **State:** fixed but for a limit.
 
 ## How it showed
 
@@ -33,9 +33,9 @@ One that is not whole blocks was copied anyway, and that copy is now aligned. `t
 
 A model tester showed that the kernel does interrupt one direct write. It looks for a fatal signal, by our reading, each time that it maps another extent. On ext4, a plain `pwrite` of 32 MiB with `O_DIRECT` was torn by 2 of 30 kills.
 Through a splitter, 1 of 37 kills tore a write to a dense file. In a file with a hole in every other block, a write of 8 MiB was torn in both runs, and one of 1 MiB by none of ten kills.
-The tests below kill only once the first byte can be read, which is too late. `wrong/kill-tears-a-write-across-extents.py` kills when the file's time changes.
+The tests below kill only once the first byte can be read, which is too late. `fixed/kill-tears-a-write-across-extents.py` kills when the file's time changes.
 
-## What is left
+## What that left
 
 | Still in part | Why |
 | --- | --- |
@@ -67,7 +67,7 @@ The checker should weigh that this rests on the manual's promise about other pro
 
 ## Tests
 
-`DurableEditor.AKillLeavesNoWriteInPart`, with writes of 1 and 9 MiB, and `tests/known_issues/fixed/kill-tears-an-unacknowledged-write.py`, with 32 MiB. The case of the same name in `wrong/` has its primary on tmpfs, and is expected to fail.
+`DurableEditor.AKillLeavesNoWriteInPart`, with writes of 1 and 9 MiB, and `tests/known_issues/fixed/kill-tears-an-unacknowledged-write.py`, with 32 MiB. `kill-tears-a-write-on-tmpfs.py` has its primary there.
 
 ## Checked by a model reader
 
@@ -75,4 +75,33 @@ The checker should weigh that this rests on the manual's promise about other pro
 and a point that differs from the disk is no moment of it. No saved write is touched, and a disk without Varve does the same. That is now a limit.
 
 **It does not hold when only the splitter dies,** by a crash, a signal or the kernel's lack of memory, which is the case that is shown. The proof grants that a helper process would outlive it.
-A helper that is handed each such write or zeroing whole, and holds the primary's lock until it has made it, leaves nothing torn and overwrites nobody. The row keeps that part.
+A helper that is handed each such write or zeroing whole, and holds the primary's lock until it has made it, leaves nothing torn and overwrites nobody. That is built below.
+
+## The finisher
+
+**An edit that the splitter's death could end midway is known to a second process before it begins.** That is the same program, with about 2 MB of its own.
+
+| Option | Why not |
+| --- | --- |
+| The second process makes every write | Each would wait for two more wake-ups. And a splitter without root cannot tell that process's writes from a stranger's, since fanotify then names no process |
+| It shares the splitter's memory, and so needs no copy | The kernel kills every sharer when memory runs out |
+| It only finishes, after the splitter's death | A splitter may be stopped in a write for an hour, replaced by another host on the same device, and then killed. Its finisher would overwrite acknowledged writes |
+| The same, but not after a silence | A stop in the midst of a zeroing would still tear it |
+| It keeps each primary open | Every search for other users would find it, and each close would have to wait for it |
+| **It finishes edits of a local file after the death, and makes those of any other primary at once** | Built. A local file's lock keeps every other splitter out. On a device that means only zeroings, and on a network's file system the wake-ups are small beside a round trip |
+
+For a local file the splitter copies the batch into memory that both have, and sends the file's descriptor into a socket. It takes that out again when the write has returned, so the finisher never wakes. Meanwhile the descriptor keeps the lock, whichever process dies.
+
+| One write | The deposit takes, in the median | A whole write, without and with it |
+| --- | --- | --- |
+| 4 KiB | None is made | 1.62 and 1.69 ms |
+| 8 KiB | 16 µs | 1.82 and 1.94 ms |
+| 128 KiB | 26 µs | 3.16 and 3.54 ms |
+| 1 MiB | 152 µs | 4.36 and 4.83 ms |
+| 16 MiB | 10 ms | 144 and 149 ms |
+
+Both are from a build with `-O1`, at a load of 60 on 32 cores. The last column has the tenth percentile of two splitters that were written in turn, and its first row shows how rough that is. Direct writes to a device are as they were.
+
+A start waits for a finisher that has its primary open. If the finisher itself is killed, writes go on, and another is started within a second.
+
+`tests/system/test_finisher.py` kills a splitter in a write of 16 MiB on ext4, tmpfs and ramfs, and in a zeroing on ramfs. Without the finisher, `latest` had 14 to 34% of each.

@@ -3,6 +3,8 @@
 import fcntl
 import socket
 import termios
+import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -25,6 +27,25 @@ class NbdServer(Background):
         super().start()
         if wait:
             wait_until(self.accepts_connections, f"{self.log.stem} to listen", 120, pause=0.02)
+
+    def kill(self) -> None:
+        """It also waits for a splitter's finisher, which has the primary open, unless that hangs."""
+        was_running = self.running()
+        super().kill()
+        deadline = time.monotonic() + (5 if was_running else 0)
+        while time.monotonic() < deadline and self.finishers():
+            time.sleep(0.01)
+
+    def finishers(self) -> list[int]:
+        """They are known by their log, since they outlive their parents."""
+        found = []
+        for name in Path("/proc").glob("[0-9]*/comm"):
+            with suppress(OSError):
+                if name.read_bytes() == b"varve-finisher\n" and name.with_name("fd").joinpath("2").samefile(
+                    self.log
+                ):
+                    found.append(int(name.parent.name))
+        return found
 
     def start_successor(self, *command: object) -> None:
         """Starts `varve protect --replace`, with the last command or this one. `process` is the successor."""

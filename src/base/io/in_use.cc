@@ -179,7 +179,8 @@ std::optional<std::string> UseCheck::objection(const fs::path& path, Others othe
 
 void UseCheck::require_unused(const fs::path& path, Others others) {
   while (const auto why = objection(path, others)) {
-    if (!deadline_) deadline_ = Instant::clock::now() + kPatience;
+    if (!deadline_ || why->find(kFinisherName) != std::string::npos)
+      deadline_ = Instant::clock::now() + kPatience;
     if (Instant::clock::now() > *deadline_)
       throw Error(ErrorCode::kExists, "{} is in use: {}", path.string(), *why);
     std::this_thread::sleep_for(kPause);

@@ -13,6 +13,9 @@ namespace varve {
 
 enum class Others : uint8_t { kMayRead, kKeepOut };
 
+// The process that ends a killed splitter's last writes. It leaves by itself, so it is waited for.
+constexpr const char* kFinisherName = "varve-finisher";
+
 // What this machine's programs have open, and its loop devices. It looks when it first has to, and again
 // before it refuses, so one of these checks many paths at the price of one.
 class UseCheck {

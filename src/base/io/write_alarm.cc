@@ -41,6 +41,7 @@ struct Watched {
   Instant began = Instant::clock::now();
   Instant asked_at = began;
   std::map<int, Openings> openings;
+  std::optional<int> helper;
 
   // One that was not seen to open the file has inherited it, or has had it all along.
   Instant opened_after(int process) const {
@@ -49,7 +50,8 @@ struct Watched {
   }
 
   void hear(int process, uint64_t mask) {
-    if ((mask & FAN_MODIFY) != 0) ++heard.writes;
+    if (process == helper) return;
+    if ((mask & FAN_MODIFY) != 0 && (!helper || process != 0)) ++heard.writes;
     if ((mask & FAN_OPEN) != 0) {
       heard.openers.insert(process);
       if (openings.size() >= kMostOpeners) openings.clear();
@@ -105,15 +107,19 @@ class Reports {
   Heard take(const std::string& key) {
     const std::lock_guard lock(mutex_);
     const Instant time = Instant::clock::now();
-    for (const int queue : queues_) {
-      while (take_some(queue)) {
-      }
-    }
+    take_all();
     const auto found = counts_.find(key);
     if (found == counts_.end()) return {};
     found->second.asked_at = time;
     Heard& heard = found->second.heard;
     return std::exchange(heard, {heard.writes, heard.closes});
+  }
+
+  // A report is queued before its write returns, so all that came before this call are counted first.
+  void set_helper(const std::string& key, std::optional<int> helper) {
+    const std::lock_guard lock(mutex_);
+    take_all();
+    if (const auto found = counts_.find(key); found != counts_.end()) found->second.helper = helper;
   }
 
   Instant opened_after(const std::string& key, int process) {
@@ -138,6 +144,13 @@ class Reports {
     }
     if (queue >= 0) ::close(queue);
     return false;
+  }
+
+  void take_all() {
+    for (const int queue : queues_) {
+      while (take_some(queue)) {
+      }
+    }
   }
 
   // Returns whether more may wait.
@@ -167,6 +180,14 @@ class Reports {
 };
 
 }  // namespace
+
+WriteAlarm::HelpersWrite::HelpersWrite(const WriteAlarm* alarm, int helper) : alarm_(alarm) {
+  if (alarm_ != nullptr) Reports::of_process().set_helper(alarm_->key_, helper);
+}
+
+WriteAlarm::HelpersWrite::~HelpersWrite() {
+  if (alarm_ != nullptr) Reports::of_process().set_helper(alarm_->key_, std::nullopt);
+}
 
 WriteAlarm::WriteAlarm(const Descriptor& file) : file_(file), key_(Reports::of_process().add(file)) {
   if (!key_.empty()) return;

@@ -43,6 +43,19 @@ class WriteAlarm {
     const PlainWatch* watch_;
   };
 
+  // Inside an OwnWrite, while the process `helper` makes it. The kernel names other processes only to root,
+  // so anyone else is deaf to writes meanwhile, as with a PlainWatch.
+  class HelpersWrite {
+   public:
+    HelpersWrite(const WriteAlarm* alarm, int helper);
+    HelpersWrite(const HelpersWrite&) = delete;
+    HelpersWrite& operator=(const HelpersWrite&) = delete;
+    ~HelpersWrite();
+
+   private:
+    const WriteAlarm* alarm_;
+  };
+
   explicit WriteAlarm(const Descriptor& file);
   WriteAlarm(const WriteAlarm&) = delete;
   WriteAlarm& operator=(const WriteAlarm&) = delete;

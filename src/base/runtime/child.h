@@ -28,6 +28,8 @@ class Child {
   Child& operator=(const Child&) = delete;
   ~Child();
 
+  pid_t id() const { return pid_; }
+
   // Its exit code once it has ended, or as in a shell 128 plus the signal that ended it.
   std::optional<int> poll();
   Task<int> wait();

@@ -10,30 +10,55 @@
 #include "base/io/pages.h"
 #include "base/io/zeroing.h"
 #include "base/util/range_set.h"
+#include "host/splitter/finisher.h"
 
 namespace varve::splitter {
+namespace {
+
+constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+
+bool is_on_one_of(const Descriptor& file, std::initializer_list<uint32_t> types) {
+  struct statfs system{};
+  return ::fstatfs(file.number(), &system) == 0 &&
+         std::ranges::count(types, static_cast<uint32_t>(system.f_type)) > 0;
+}
+
+}  // namespace
 
 // FUSE, for one, drops them only when an asynchronous write begins, so a read beside it brings old ones back.
 bool drops_pages_after_direct_writes(const Descriptor& file) {
-  struct statfs system{};
-  if (::fstatfs(file.number(), &system) != 0) return false;
-  const auto type = static_cast<uint32_t>(system.f_type);
-  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC;
+  return is_on_one_of(file, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
+}
+
+bool is_local_file(const Descriptor& file) {
+  return drops_pages_after_direct_writes(file) ||
+         is_on_one_of(file, {TMPFS_MAGIC, kZfsMagic, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
+}
+
+bool DurableEditor::may_tear(const Edit& edit) const {
+  return edit.record.kind != RecordKind::kResize &&
+         blocks_of({edit.record.offset, edit.record.length}).length > sector_size_.value_or(kDirectAlignment);
+}
+
+void DurableEditor::with_deposit(std::span<const Edit> edits, const auto& make) const {
+  std::optional<Deposit> deposit;
+  if (is_local_ && std::ranges::any_of(edits, std::bind_front(&DurableEditor::may_tear, this)))
+    deposit.emplace(file_, edits);
+  make();
 }
 
 void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& size) {
-  if (writes_directly_ &&
-      std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this))) {
+  if (takes_directly(edits)) {
     const std::shared_lock lock(alone_);
     if (set_direct(true)) {
-      write_directly(edits);
+      with_deposit(edits, [&] { write_directly(edits); });
       sync_with(::fdatasync);
       return;
     }
   }
   const std::lock_guard lock(alone_);
   try {
-    make_alone(edits, size);
+    with_deposit(edits, [&] { make_alone(edits, size); });
   } catch (const Error&) {
     sync_with(::fdatasync);
     throw;
@@ -44,6 +69,21 @@ void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& siz
 void DurableEditor::sync() {
   const std::shared_lock lock(alone_);
   sync_with(::fsync);
+}
+
+// Batches that were under way together have only writes of whole blocks, so none turns O_DIRECT off.
+void DurableEditor::make_for_another(std::span<const Edit> edits) const {
+  std::atomic<uint64_t> size = file_.size();
+  if (takes_directly(edits) && set_direct(true)) {
+    write_directly(edits);
+  } else {
+    make_alone(edits, size);
+  }
+}
+
+bool DurableEditor::takes_directly(std::span<const Edit> edits) const {
+  return writes_directly_ &&
+         std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this));
 }
 
 Range DurableEditor::blocks_of(Range range) const {
@@ -151,6 +191,7 @@ Bytes DurableEditor::read_present(Range range) const {
 void DurableEditor::make_one(const Edit& edit, std::atomic<uint64_t>& size) const {
   use_cache_of_file();
   const WriteAlarm::OwnWrite own(alarm_);
+  if (!is_local_ && may_tear(edit) && hand_over(file_, sector_size_, edit, alarm_)) return;
   const Record& record = edit.record;
   if (record.kind == RecordKind::kResize) {
     if (!sector_size_) file_.truncate(record.length);

@@ -1,9 +1,11 @@
 // Makes edits durable on a file or a block device, from any number of threads at once.
 //
-// Writes go around the page cache, many at a time, since a kill can end one through it between two pages. Any
-// edit but one of whole blocks is made while no other is under way, since it rewrites the rest of a block
-// too. A device's cache is never used: any program that reads it can leave that with bytes from before a
-// write.
+// Writes go around the page cache, many at a time. Any edit but one of whole blocks is made while no other is
+// under way, since it rewrites the rest of a block too. A device's cache is never used: any program that
+// reads it can leave that with bytes from before a write.
+//
+// The kernel ends a killed process's edit between two pages, extents or calls, unless it is a direct write to
+// a device. So every other edit of more than one block is deposited with the finisher, or made by it.
 #pragma once
 
 #include <atomic>
@@ -21,6 +23,9 @@ namespace varve::splitter {
 // Whether its file system is known to. A file on any other is written through the cache, as it is read.
 bool drops_pages_after_direct_writes(const Descriptor& file);
 
+// Whether its file system is known to be this machine's alone.
+bool is_local_file(const Descriptor& file);
+
 class DurableEditor {
  public:
   // It turns O_DIRECT on and off for `file`, so that must not be read. `sector_size` is set for a device.
@@ -32,9 +37,15 @@ class DurableEditor {
   void make(std::span<const Edit> edits, std::atomic<uint64_t>& size);
   void sync();
 
+  // For the finisher. The splitter syncs, and must be the one to hear of lost pages.
+  void make_for_another(std::span<const Edit> edits) const;
+
  private:
   Range blocks_of(Range range) const;
   bool is_whole_blocks(const Edit& edit) const;
+  bool takes_directly(std::span<const Edit> edits) const;
+  bool may_tear(const Edit& edit) const;
+  void with_deposit(std::span<const Edit> edits, const auto& make) const;
   bool set_direct(bool is_direct) const;
   void use_cache_of_file() const;
   void write_directly(std::span<const Edit> edits) const;
@@ -51,6 +62,7 @@ class DurableEditor {
   const std::optional<uint32_t> sector_size_;
   const WriteAlarm* alarm_;
   const bool writes_directly_ = sector_size_ || drops_pages_after_direct_writes(file_);
+  const bool is_local_ = !sector_size_ && is_local_file(file_);
   std::shared_mutex alone_;  // Shared by syncs, and by batches of whole blocks.
   std::atomic<int> sync_errno_ = 0;
   std::mutex counting_syncs_;  // Guards the next two.

@@ -18,6 +18,7 @@
 #include "base/runtime/short_jobs.h"
 #include "base/runtime/thread_pool.h"
 #include "host/splitter/durable_editor.h"
+#include "host/splitter/finisher.h"
 #include "host/splitter/tracer.h"
 
 namespace varve::splitter {
@@ -30,6 +31,7 @@ class OpenPrimary : public nbd::Source {
     size_ = is_device_ ? std::min(real_size(), most) : real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
     ::posix_fadvise(reader_.number(), 0, 0, POSIX_FADV_RANDOM);
+    start_finisher();
   }
 
   const std::shared_ptr<Descriptor>& file() const { return shared_; }

@@ -1,4 +1,4 @@
-"""A splitter is killed while it writes to a primary on tmpfs. The next `latest` has a part of that write.
+"""A splitter is killed while it writes to a primary on tmpfs. The next `latest` had a part of that write.
 
 Right: it has all of that write, or none. CONTROL=1 leaves the primary on the lab's disk.
 """
