@@ -14,7 +14,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
-| Operating | [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
+| Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
@@ -55,8 +55,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | Fixed |
 | [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | Fixed |
 | [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | Fixed |
 | [store-without-its-disk-fails-a-sound-check](bugs/store-without-its-disk-fails-a-sound-check.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -226,7 +226,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [from-of-a-retired-volume-tears-its-group](bugs/from-of-a-retired-volume-tears-its-group.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [from-of-a-retired-volume-tears-its-group](bugs/from-of-a-retired-volume-tears-its-group.md) | Fixed |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | Fixed |
@@ -235,7 +235,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | Fixed |
 | [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | Fixed |
-| [kill-tears-an-unacknowledged-write](bugs/kill-tears-an-unacknowledged-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [kill-tears-an-unacknowledged-write](bugs/kill-tears-an-unacknowledged-write.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [late-writes-label-passes-for-an-exact-time](bugs/late-writes-label-passes-for-an-exact-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
@@ -795,8 +795,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [warnings-on-sound-moments](bugs/warnings-on-sound-moments.md) | Fixed |
 | [refused-keys-start-a-storm-of-requests](bugs/refused-keys-start-a-storm-of-requests.md) | [Open](../docs/known-issues.md#the-rest) |
 | [qcow2-primary-is-taken-without-a-word](bugs/qcow2-primary-is-taken-without-a-word.md) | Fixed |
-| [restore-onto-needs-a-writable-var-tmp](bugs/restore-onto-needs-a-writable-var-tmp.md) | [Open](../docs/known-issues.md#the-rest) |
-| [splitter-as-first-process-keeps-zombies](bugs/splitter-as-first-process-keeps-zombies.md) | [Open](../docs/known-issues.md#the-rest) |
+| [restore-onto-needs-a-writable-var-tmp](bugs/restore-onto-needs-a-writable-var-tmp.md) | Fixed |
+| [splitter-as-first-process-keeps-zombies](bugs/splitter-as-first-process-keeps-zombies.md) | Fixed |
+| [restore-outgrows-its-containers-memory](bugs/restore-outgrows-its-containers-memory.md) | Fixed |
 | [repeated-bookmark-is-called-unmade](bugs/repeated-bookmark-is-called-unmade.md) | [Open](../docs/known-issues.md#the-rest) |
 | [from-latest-refuses-after-a-late-write](bugs/from-latest-refuses-after-a-late-write.md) | [Open](../docs/known-issues.md#the-rest) |
 | [slow-attack-on-btrfs-raises-no-alert](bugs/slow-attack-on-btrfs-raises-no-alert.md) | [Open](../docs/known-issues.md#the-rest) |
