@@ -126,8 +126,8 @@ class Step {
     const auto copies = std::move(note_.copies);
     note_ = {.held = held_, .pending = PendingStep{redo_->length(), renames_}, .pass = note_.pass};
     for (const auto& [id, volume] : volumes_) note_.disks[volume.name] = found_[id];
-    hand_.copying.clear();
     hand_.devices.clear();
+    hand_.copying.clear();
     co_await save_note(folder_, note_);
     for (const auto& [name, copy] : copies) co_await folder_.state().remove(copied_pages_name(name));
     for (const auto& [id, disk] : compared_) co_await disks_[id]->clear_unreadable();
