@@ -13,7 +13,7 @@
 namespace varve::splitter {
 
 struct FinishOrder {
-  struct Step {
+  struct OrderedEdit {
     uint8_t kind = 0;  // A RecordKind.
     Range range;
     bool keep_allocated = false;
@@ -22,7 +22,7 @@ struct FinishOrder {
 
   std::string path;
   std::optional<uint32_t> sector_size;
-  std::vector<Step> steps;
+  std::vector<OrderedEdit> steps;
 };
 
 // The answer to the bell.
