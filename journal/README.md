@@ -40,12 +40,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [one-lost-record-drops-all-later-ones](bugs/one-lost-record-drops-all-later-ones.md) | Fixed |
 | [saved-writes-in-a-copy-have-no-point](bugs/saved-writes-in-a-copy-have-no-point.md) | Fixed |
 | [adoption-drops-what-absent-nodes-hold](bugs/adoption-drops-what-absent-nodes-hold.md) | Fixed |
-| [backdated-markers-defeat-as-of](bugs/backdated-markers-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [backdated-markers-defeat-as-of](bugs/backdated-markers-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [etcd-override-is-unchecked](bugs/etcd-override-is-unchecked.md) | Fixed |
-| [etcd-override-is-unchecked-without-the-node](bugs/etcd-override-is-unchecked-without-the-node.md) | Fixed |
+| [etcd-override-is-unchecked-without-the-node](bugs/etcd-override-is-unchecked-without-the-node.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [every-copy-reverted-is-called-exact](bugs/every-copy-reverted-is-called-exact.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | [Fixed in part](../docs/known-issues.md#the-rest) |

@@ -661,7 +661,7 @@ CI built two earlier releases in each run. It now builds the last, 0.5.0, and al
 | `KnownIssue.StandbyOverwritesUnseenWrites` writes zeros | Its old story is fixed, and is a plain test | As strict. It now shows a limit, and not what is left of the bug |
 | `write_after_a_lost_write` in the tests of `Blackout` first writes 100 bytes into the page that will lose a write | It failed once the random numbers had shifted. The splitter remembers a random page of each long write, which is that one in 1 run of 31. Its start then finds the loss and copies the volume, so the later moment is rightly exact. The assertions and the seeds are the same | As strict. Its loss is now always the hard one to find |
 | The case `late-label-is-exact-once-its-volume-moves` finds the late write's label by its position | `latest` no longer has that write, which the case now asserts, as it does that `wait --shipped` ends. Its verdict is the same | Stricter |
-| A silence before a reboot may stay unproven though a host that joined only during it has saved writes (seed 1066 of `72a9db2c`) | The manual refuses both that silence and the newcomer's moments. The judge allowed each, but not one stretch of both. It accepts more than before in that, and less in that the reboot must be that volume's own host's | Not yet checked |
+| A silence before a reboot may stay unproven though a host that joined only during it has saved writes (seed 1066 of `72a9db2c`) | The manual refuses both that silence and the newcomer's moments. The judge allowed each, but not one stretch of both. It accepts more than before in that, and less in that the reboot must be that volume's own host's | **A little wider than the manual,** as [the last reading](#the-last-reading-for-060) found. It still takes the silence's start from the product |
 | The mover's excuses begin when its map is removed, and not when that is planned. After an adoption a standby is taken back only if it says that the bucket has gone back | Two remarks above. Stricter | Stricter |
 
 ## Bypasses at a start, clones, bookmarks and `--from`
@@ -780,17 +780,40 @@ Afterwards two rows of the second checker's self-test still expected a node's ki
 
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| `KnownIssue.ALateDeletionHitsAPackThatAMirrorHasCopiedAgain` is replaced by `Mirror.ALateDeletionMissesItHoweverShortTheDelay` | The old one repeated the deletion after the new copy however long the mirror had waited, so also after its signature had expired, and would fail with the default delay too. The new one repeats it at the last moment that the signature allows | Not yet checked |
-| `KnownIssue.BackdatedMarkersDefeatAsOf` is replaced by `HiddenHistory.WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast` | Its thief now lacks the signing key. It forges more, and the past is also put back | Not yet checked |
-| `WhatListingsLeaveOutIsLockedByNameAndFailsThePass` ends with objects that are gone, and not hidden | A hidden one is now uncovered, and fails the pass even if it may be gone. A new test has that | Not yet checked |
-| `test_temporary_keys_stay_out_of_the_kit` also expects `signing_key` | The kit has that setting now | Not yet checked |
+| `KnownIssue.ALateDeletionHitsAPackThatAMirrorHasCopiedAgain` is replaced by `Mirror.ALateDeletionMissesItHoweverShortTheDelay` | The old one repeated the deletion after the new copy however long the mirror had waited, so also after its signature had expired, and would fail with the default delay too. The new one repeats it at the last moment that the signature allows | As strict. The delay is the same 3 minutes, the mirror runs again before the repeat, and all its data is now read back |
+| `KnownIssue.BackdatedMarkersDefeatAsOf` is replaced by `HiddenHistory.WhatTheEncryptionKeyAloneHasBackdatedIsNoPartOfThePast` | Its thief now lacks the signing key. It forges more, and the past is also put back | As strict for the thief of that row. The old story, on a bucket without the key, is the kit's limit |
+| `WhatListingsLeaveOutIsLockedByNameAndFailsThePass` ends with objects that are gone, and not hidden | A hidden one is now uncovered, and fails the pass even if it may be gone. A new test has that | As strict. A hidden object must still fail the pass, and now keep its lock. No test has one that is hidden and may be gone |
+| `test_temporary_keys_stay_out_of_the_kit` also expects `signing_key` | The kit has that setting now | As strict. It is still the exact set of settings |
 
 ## Two members of etcd, and notes in the store
 
-| Change | Why | Checked |
+| Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before the write | It mends L6 | Not yet checked |
-| `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt` became `AChangeIsForgottenOnlyIfTwoMembersLackIt` | The vote on a mark is gone, since every read takes two members. It asks the same of a member that has lost the row | Not yet checked |
-| `EtcdTest.CommitsOnlyWhatIsExpected` expects a new revision for each commit that has an expectation | Each writes a receipt. It also demands that the key keeps its revision | Not yet checked |
-| `EtcdTest.AValueThatHasLostItsSeal...` sees the rot by that member's digest | A read no longer shows it. The assertions are the same | Not yet checked |
-| Two tests in `test_etcd_members.py` also delete `etcd.read` and the bucket's marks | They need nodes that know nothing of the change, to test one that does. The assertions are the same | Not yet checked |
+| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before the write | It mends L6 | Stricter. The half without forgetting is a test of its own |
+| `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt` became `AChangeIsForgottenOnlyIfTwoMembersLackIt` | The vote on a mark is gone, since every read takes two members. It asks the same of a member that has lost the row | Stricter. It has both old answers with no retry, and erased and compacted keys |
+| `EtcdTest.CommitsOnlyWhatIsExpected` expects a new revision for each commit that has an expectation | Each writes a receipt. It also demands that the key keeps its revision | As strict. Each revision is still exact |
+| `EtcdTest.AValueThatHasLostItsSeal...` sees the rot by that member's digest | A read no longer shows it. The assertions are the same | As strict. Only the wait for the rot changed |
+| Two tests in `test_etcd_members.py` also delete `etcd.read` and the bucket's marks | They need nodes that know nothing of the change, to test one that does. The assertions are the same | As strict. Each leaves just the witness that it tests |
+
+## Witnesses of clocks
+
+| Change | Why | Checked by a model reader |
+| --- | --- | --- |
+| The judge of strays matches a write by its position and hash, and not by its time and hash | A stray may now be dated at its epoch's end. The hash covers the label, and the bytes are still compared | **Looser.** It finds the same writes, but any date now passes. Demand the label, or an earlier date if a clock was wrong |
+| `Restore.GoesOnAfterAPowerCutWhileItsTailIsShipped` ships 390 changes and leaves 20, where it shipped 300 and left 100 | Once the random numbers had shifted, seed 1 spent the time until the cut on the tail. It had reached one piece of a pack, a partly overwritten one, so nothing could be kept. It demands the same, and passes 40 seeds | As strict. A tail is still shipped in between, and nothing promises a saving after so early a cut |
+| `UnloggedStep.IsToldByAHost` replaces `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` | That is fixed. It also demands that the times around stay served | Stricter. It has the same step and outage, a longer one too, and both ends of the stretch |
+
+## Changes to harnesses beside those
+
+A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f265f` to `ef9e8fc8`, and ran nothing.
+
+| Change | Checked by a model reader |
+| --- | --- |
+| The lab's web client sends no `Authorization` header for an empty token | **Looser.** `test_web.py` tried `Bearer` with nothing after it, and now tries no header. Try both |
+| The lab's kill of a splitter waits up to 5 s for its finisher | As strict. `test_finisher.py` kills without that wait, and has a start that meets a finisher |
+| A simulated node keeps its boot's id through a power cut | As strict: no judge changed. The simulator never has a node discard what it had heard of clocks, which only `UnloggedStep` tests |
+| A quarter of the simulated nodes verify every base, and the lab's clusters sign | As strict. The default runs in fewer seeds, and no excuse was added |
+| The bucket in memory gives a marker by name, and knows who signed | As strict. It follows the real store's interface |
+| `RottenBase.IsFoundOnceItsVerdictIsSixHoursOld` and `Allotment.ACollectorThatWentBack...` follow new signatures | The assertions are the same |
+| Seven cases moved to `fixed/` | Only a comment changed |
+| The simulated world's events and copies, the shards, the workers' sessions, and the second checker's exit on an exception | As strict. Events keep their order, and an exception still exits with 1 |

@@ -1,6 +1,6 @@
 # Backdated delete markers defeated `--as-of`
 
-Found by a model, by reading its own [fix](backdated-versions-defeat-as-of.md). **State:** fixed. The last two sections have what the others left open.
+Found by a model, by reading its own [fix](backdated-versions-defeat-as-of.md). **State:** fixed in part.
 
 ## How it showed
 
@@ -78,3 +78,10 @@ No id need be kept for this. A read of a hidden key gives the marker's id, and n
 We tried eleven kinds of listing on MinIO, with exact prefixes, delimiters and markers. None shows a key beside the stray object. So an object that is unlisted and *written over* [still loses its lock](unlisted-object-that-is-written-over-loses-its-lock.md).
 
 `LockTest.WhatIsBothUnlistedAndHiddenStaysLocked` fails without it, and `test_a_pack_that_is_both_unlisted_and_hidden_keeps_its_lock` runs it on MinIO.
+
+## Checked by a model reader: the signing key
+
+**The limit holds for a bucket from before 0.6.0, while its kit is unchanged.** That kit has no secret that such a thief lacks, and an honest adopter with it signs nothing. Any design needs a new kit, and the move gives one.
+The limit's words hid that an operator's key is then enough, so it now says so. A key could also be added in place, with a signed list of the older objects' digests. That would be cheaper than a move, and mend no more.
+
+**A bucket without a lock is outside it.** There a thief without the signing key deletes the true version, and stores other bytes under its signature. Comparing each version that is read with its signed digest would show that, so it has a row.

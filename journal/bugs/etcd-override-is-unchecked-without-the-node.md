@@ -1,6 +1,6 @@
 # Only the node that made a change can miss it
 
-**Found by** a model, by reading its own [fix](etcd-override-is-unchecked.md#what-is-left). **State:** fixed, but for [a limit](#checked-by-a-model-reader).
+**Found by** a model, by reading its own [fix](etcd-override-is-unchecked.md#what-is-left). **State:** fixed in part.
 
 ## How it showed
 
@@ -80,3 +80,15 @@ etcd has forgotten that row if the key is older, or if its history at that revis
 Erasures are not noted in this way, only by the marks. A lost one brings a key back, and loses no write, pin or revocation.
 
 `test_the_bucket_shows_a_lost_change_that_no_returning_node_has_seen` and `test_a_node_misses_a_change_that_it_read_in_its_last_instant` test them, and [the case](../../tests/known_issues/fixed/etcd-override-is-unchecked-without-the-node.py) passes.
+
+## Checked by a model reader: the second fix
+
+**Three remainders are outside the limit, so a narrower row is back.** The limit needs a change that no returning disk can show, and that could not have reached the store.
+
+| Remainder | What tells the histories apart | A design that mends it |
+| --- | --- | --- |
+| A node read the change in its last second, the bucket missed it, and the node returns after a compaction. The key is then absent, or has been written again | Its disk has the row's key and revision. A node counts as gone only while it is down | Note the writer's mark with the row. A mark is never erased, so it can be checked at any time |
+| The same, but the change was an erasure | That node had seen it, and could have noted it | The same note, for a watched or listed erasure |
+| Every member had the change, and both that return have old disks, as have their nodes | The store was working, but no mark is stored while every member answers | Store a mark after each commit that matters, at most once a second |
+
+All three are by reading.

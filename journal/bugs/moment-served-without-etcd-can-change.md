@@ -49,3 +49,10 @@ The limits already have a moment that was served while etcd and the store were b
 | 3 | Everything is killed, and starts again | Every disk goes back to before 2 |
 
 Only the store differs. While it does not answer the leader, a reader can be refused in both histories or in neither, and the first is a power cut. Few restores work without the store, and the gap is recorded once it is back.
+
+## Checked by a model reader
+
+**It holds in part.** If the store answers neither the leader nor the reader, the two histories are equal to both. That is now a limit.
+
+It fails if only the leader cannot reach the store, or gets no answer within its 4 s, or 0.5 s. Nearly every restore reads the store, so the reader who gets the wrong bytes is usually one that could have read the note.
+A design that mends it: the leader says in its status that it has not compared, and only then does the reader fetch the notes of the epochs that it names, and check them against the unshipped records. The row keeps that part.

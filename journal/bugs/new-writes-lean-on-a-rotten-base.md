@@ -82,3 +82,12 @@ Amazon may refuse to copy a range of an object of up to 5 MiB, so downloading is
 So the rule is off by default, and the row stays. No design closes it without reading, or downloading, several times what the cluster uploads.
 
 `RottenBase.SpoilsNoLaterWriteIfEveryCommitVerifiesItsBases` is the known issue's test with the rule on, for a rotten base and a deleted one, on both kinds of store.
+
+## Checked by a model reader: the floor
+
+**The floor holds only for designs that keep the write.** One can keep the base instead. The leader has its bytes, or it could make no difference from them.
+
+Let two nodes keep each base that a commit has leaned on, until a later verdict finds it sound, and store it again if it is rotten. That takes at most W of disk on each, however much hosts write, so H drops out, and a pass every six hours or every week is enough.
+It mends the earlier moments on that base too. As with the held writes, the store alone lacks them until the verdict.
+
+So "no design closes it without reading several times what the cluster uploads" is not shown. The price is disk, and a second copy of the bases in use. This is reasoned, and the row stays.

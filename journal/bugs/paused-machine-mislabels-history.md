@@ -199,3 +199,11 @@ A real network adds its round trip, and the messages for each write grow with th
 
 Nor would it end the kind. Let the paused machines be cut off from the others from their waking until their power fails. The same history without the pause leaves the same disks and clocks. In that one writes must go on, and no time may be refused, since the clocks agree.
 So every design that keeps those two promises has the case with a cut. Nobody else has checked this argument.
+
+## Checked by a model reader: the case with a cut
+
+**It holds for a host and every copy,** if they reach no other node, no member of etcd and no store from their waking to their power cut. No clock outside the pause is then heard, so the history without the pause is equal.
+The manual lets two nodes take writes, and refuses no time for a partition or a power cut, so that history must be served. That is now a limit.
+
+It fails for a leader alone. Cut from its copies, it can acknowledge nothing in either history, so it loses nothing by storing a write only once a copy has confirmed the label.
+Without a cut, both cases have the design above. Its cost is a price and no proof, so the row stays.

@@ -92,3 +92,7 @@ A first copy of 768 MiB to a loop device took 7.6 and 10.4 s, against 11.8 and 8
 A stop or a failure records the pages that were being written. A kill or a power cut cannot, which is the doubt that the reader left: in one history the standby's write to a page lands and another program zeroes it, and in the other that write never lands. The device and the record are the same.
 
 The tests are those of `Reservation`, `StandbySafety.LeavesAnotherProgramsZerosInWhatItsFirstCopyHadWritten` and `StandbySafety.KnowsAlsoTheWritesOfAFirstCopyThatAFailureHasCutShort`.
+
+## Checked by a model reader: the added words
+
+**They hold.** A record before the write cannot say whether it landed, and one after it can be cut off. So a page of the batches under way may be zeros in both histories, and the copy must go on after a plain crash.

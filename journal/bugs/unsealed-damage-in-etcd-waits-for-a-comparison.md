@@ -60,3 +60,14 @@ If just two members run and they differ, the call fails. What is left is the sam
 
 Two members then lack a row that the third has. The same three databases result if the key was erased and compacted, and the third has lost the write of the page that dropped it.
 etcd's files have nothing else that tells which it was, and the second history is one damaged disk, which must not stop the cluster. With one member, every copy is damaged.
+
+## Checked by a model reader
+
+**It fails, so the row stays.** The two histories are equal only in what Varve stores today. Damage to every copy excuses a loss, but this row is a wrong answer, and a refusal needs no sound copy.
+
+| What is left | A design that mends it |
+| --- | --- |
+| A row is missing or old | Each commit also updates a sealed index of keys and their revisions, in shards, and an erasure is an entry there. A read fetches the shard too. The erased key and the lost row then differ on each member, even on the only one |
+| A leader sends its damage to a member that joins | Compare the members just before a snapshot is taken, and the newcomer with another before it counts. That case begins with one damaged disk |
+
+The table above rejects a sum over the rows for its contention, which is a price and no proof. Only a member that has lost a whole commit, index and all, looks like an older one, and the marks are for that.
