@@ -33,6 +33,8 @@ Capping a host's certificate at its signer's expiry was rejected: all hosts woul
 
 A join marks the invitation with the digest of the host's key, in the transaction that lists the certificate. A repeat with that key succeeds, since the first reply may have been lost.
 
+The parser of tokens ran under libFuzzer and the sanitizers for 130,000 inputs, also behind its checksum, with no finding.
+
 ## Figures
 
 Three nodes, the `dev` build, and a load average of 65 on 32 cores:
@@ -50,3 +52,12 @@ With 801 idle hosts, `status --attention` took 0.27 s, and named them in one lin
 
 The list does not say when a certificate was issued, so an enrolled host counts as new while its expiry is within an hour of two years away. A second site enrols its hosts long before it needs them, and has no group until then.
 A warning that never ends would teach people to ignore it, so a cluster without groups gives none.
+
+## Setting a host up
+
+The same tester counted twelve steps for each host. `varve host setup` joins, enables the splitter, adds the volumes to it, and enables a device for each.
+
+It gives the volumes to the running splitter, and does not write `VOLUMES` in `/etc/varve/volumes`. That way a refusal, such as of a mounted disk, is the command's own error and not a line in a log, and no file of the operator's is edited.
+A repeat finds its token used, and goes on with the config that is there if that names the same host and authority. `teardown` keeps the config and the state directory, since without them the way back needs a new invitation and a full copy.
+
+The tests run the real splitter by the unit's own command line, under a stand-in for `systemctl`. It has not been run under real systemd, or with the kernel's NBD devices.

@@ -22,8 +22,9 @@ Task<> invite(Invocation& invocation, const Options& options) {
   const InviteRequest request{options.host, options.groups, options.valid, invocation.config().nodes};
   const auto [listed, token] = co_await invocation.cluster().call_any(request, kPatience);
   if (!invocation.json()) {
-    spdlog::info("this works once, until {}. On {}, run `varve join TOKEN -o /etc/varve/host.toml`",
-                 format_time(std::chrono::floor<std::chrono::seconds>(listed.expires)), options.host);
+    spdlog::info(
+        "this works once, until {}. On {}, run `varve host setup TOKEN`, or `varve join TOKEN -o FILE`",
+        format_time(std::chrono::floor<std::chrono::seconds>(listed.expires)), options.host);
   }
   invocation.print({{"token", token},
                     {"id", listed.id},

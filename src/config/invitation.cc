@@ -1,11 +1,11 @@
 #include "config/invitation.h"
 
 #include <openssl/err.h>
-#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 
+#include "base/util/base64.h"
 #include "base/util/codec.h"
 #include "base/util/names.h"
 #include "clients/net/openssl.h"
@@ -26,10 +26,8 @@ struct Packed {
   Bytes secret;
 };
 
-std::string to_base64url(ByteView bytes) {
-  std::string text(((bytes.size() + 2) / 3 * 4) + 1, '\0');
-  text.resize(static_cast<size_t>(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), bytes.data(),
-                                                  static_cast<int>(bytes.size()))));
+std::string to_base64url(const Bytes& bytes) {
+  std::string text = to_base64(bytes.text());
   std::erase(text, '=');
   std::ranges::replace(text, '+', '-');
   std::ranges::replace(text, '/', '_');
@@ -37,16 +35,10 @@ std::string to_base64url(ByteView bytes) {
 }
 
 Bytes from_base64url(std::string text) {
-  const size_t size = text.size() * 3 / 4;
   std::ranges::replace(text, '-', '+');
   std::ranges::replace(text, '_', '/');
   text.append((4 - (text.size() % 4)) % 4, '=');
-  std::vector<uint8_t> bytes(text.size());
-  const int decoded = EVP_DecodeBlock(bytes.data(), reinterpret_cast<const unsigned char*>(text.data()),
-                                      static_cast<int>(text.size()));
-  if (std::cmp_less(decoded, size)) throw Error(ErrorCode::kUsage, "it is not base64");
-  bytes.resize(size);
-  return Bytes(std::move(bytes));
+  return Bytes(from_base64(text));
 }
 
 std::string sum_of(std::string_view text) {

@@ -261,6 +261,26 @@ def test_an_upgrade_under_load_stops_nothing(site):
     wait_until(lambda: keys_without_a_seal(lab) == {"varve/protocol"}, "the old values to be sealed")
 
 
+def test_an_upgraded_cluster_invites_hosts_and_limits_people(site):
+    lab = site.lab
+    start_load(site).finish()
+    lab.wait("slow", "shipped")
+    command = site.begin()
+    site.reload_all()
+    site.finish(command)
+    for name in lab.names("etcd"):
+        lab.kill(name, how=signal.SIGTERM)
+        lab.start(name)
+    token = lab.varve("invite", "c", "--groups", "slow").stdout.strip()
+    run(VARVE, "join", token, "-o", joined := lab.dir / "c.toml", env=lab.env)
+    lab.protect("slow/c", config=joined)
+    limited = lab.dir / "ada.toml"
+    lab.varve("enrol", "operator", "ada", "--groups", "slow", "-o", limited, config=lab.root / "cluster.toml")
+    lab.try_restore("gap@before", lab.fresh_path("refused"), config=limited, expect=1)
+    lab.try_restore("slow@before", images := lab.fresh_path("limited"), config=limited, expect=0)
+    assert filecmp.cmp(images / "a.img", lab.restore("slow@before") / "a.img", shallow=False)
+
+
 @pytest.mark.parametrize("missed", ["b", "node3"])
 def test_the_switch_waits_for_what_was_missed_and_can_be_cancelled(site, missed):
     lab, load = site.lab, start_load(site)
