@@ -23,6 +23,8 @@ One splitter had 60 volumes, with 4 MB/s of open-loop writes over all. Twelve vo
 | `volume remove` | 59 to 110 ms | 9 to 20 ms, and once 62 ms |
 | `--replace` | 668 to 747 ms | 509 to 747 ms |
 
+A second run, beside other tests on the same disk, missed the aim of 50 ms three times: one `add` had a write of 74 ms, and two removals had 135 and 325 ms. A third, under `strace`, had 54 and 62 ms for two additions, and 41 ms with no command. In that one no traced call of the splitter's loop took over 6 ms. So the shared disk's syncs are the likely cause, but no quiet machine has shown that.
+
 Two things could have paused the other volumes, and are kept off the loop. A process with threads waits for tens of milliseconds whenever its table of open files grows, so the splitter makes that table large at its start. And the last close of a device waits for its disk, so a worker makes it.
 
 ## Decisions

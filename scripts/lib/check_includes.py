@@ -13,7 +13,7 @@ ORDER = """
     clients/net clients/s3 clients/etcd
     stored/format stored/fold stored/pack stored/timeline stored/catalogue
     config protocol history history/standby
-    host/nbd host/device host/splitter host/service
+    host/nbd host/device host/splitter host/vm host/service
     node/access node/journal node/catalogue node/log node/link node/index node/reduce node/history node/ship
     node/hosts node/lock node/collect node/mirror node/etcd node/admin node/control node/web node/wiring
     cli

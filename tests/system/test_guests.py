@@ -11,10 +11,12 @@ import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from lab.harness.guest import Guest
+from lab.harness.libvirt import boot_sector, domain_text
 from lab.harness.postgres import PROGRAMS
 from lab.harness.programs import BIN, MiB, run, wait_until
 
@@ -330,3 +332,46 @@ def test_libvirt_moves_a_running_domain_onto_the_kernels_device(lab, folder):
         guest.run("virsh destroy db7; sync")
     expected = bytes([1] * MiB + [2] * MiB) + bytes(14 * MiB)
     assert (lab.restore("orders@latest") / "data.img").read_bytes() == expected
+
+
+def test_a_packaged_host_protects_its_own_guest_through_a_device(lab, folder):
+    """The inner guest runs as libvirt's user, and its file lies on the host's state disk."""
+    for group in ("orders", "inner"):
+        lab.create_group(group)
+    disks = make_file_system(lab.primary("orders/data"), 16 * MiB), make_file_system(
+        folder / "state", 64 * MiB
+    )
+    image, console = Path("/var/lib/varve/inner.img"), Path("/tmp/inner.console")
+    (folder / "inner.xml").write_text(domain_text("db7", [image], console))
+    (folder / "sector").write_bytes(boot_sector(folder))
+
+    def assert_works():
+        before = len(guest.run(f"cat {console}"))
+        wait_until(
+            lambda: len(text := guest.run(f"cat {console}")) > before + 2 or "!" in text, "writes", 600
+        )
+        assert "!" not in guest.run(f"cat {console}")
+
+    with boot_host(lab, "host", disks) as guest:
+        guest.run(
+            f"cp {folder}/sector {image}; truncate -s 8M {image}; systemctl start virtlogd.socket libvirtd"
+        )
+        guest.run(f"virsh define {folder}/inner.xml; virsh start db7")
+        assert_works()
+        guest.run("varve vm protect db7 --group inner")
+        assert "/dev/varve/inner/db7-vda" in guest.run("virsh domblklist db7 --inactive")
+        assert guest.run(r"systemctl is-enabled 'varve-attach@inner-db7\x2dvda'") == "enabled"
+        for step in ("systemctl kill --signal=KILL varve-protect", "virsh destroy db7; virsh start db7"):
+            guest.run(step)
+            assert_works()
+        lab.wait("inner", "protected")
+        guest.run("varve vm release db7")
+        assert_works()
+        assert str(image) in guest.run("virsh domblklist db7 --inactive")
+        assert "varve-attach@inner" not in guest.run("ls -R /etc/systemd/system")
+    assert lab.group("inner")["gaps"] == []
+    assert (
+        (lab.restore("inner@latest") / "db7-vda.img")
+        .read_bytes()
+        .startswith((folder / "sector").read_bytes())
+    )

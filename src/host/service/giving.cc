@@ -6,6 +6,7 @@
 
 #include "clients/net/protocol_version.h"
 #include "host/service/handover.h"
+#include "host/service/machine_watch.h"
 #include "host/service/volume_orders.h"
 
 namespace varve::service {
@@ -242,14 +243,15 @@ class Handover {
 }  // namespace
 
 Task<std::optional<pid_t>> serve_until_replaced(Station& station, Promise<> stop) {
-  Scope taking_orders;
-  taking_orders.spawn(take_volume_orders(station));
+  Scope beside;
+  beside.spawn(take_volume_orders(station));
+  beside.spawn(watch_machines(station));
   while (auto successor = co_await race(await_end(station, stop), await_successor(station))) {
     if (!co_await Handover(station, *successor).run()) continue;
     successor->link->leave_open();
     co_return successor->link->peer().id();
   }
-  taking_orders.cancel();
+  beside.cancel();
   co_await station.drain();
   co_return std::nullopt;
 }

@@ -11,6 +11,7 @@ struct PrimaryRequest {
   std::filesystem::path path;
   std::filesystem::path state;
   bool is_vouched_for = false;  // By `--from` or `--supersede`.
+  bool is_of_machine = false;   // QEMU may then read it, below an overlay.
 };
 
 // As splitter::claim_primary(). It also throws kUsage for a new volume's file that is a qcow2 image.

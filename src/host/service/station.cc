@@ -64,7 +64,10 @@ splitter::DiskTerms Station::terms_of(const std::string& name) const {
 
 splitter::ProtectedVolume Station::describe(const std::string& name) const {
   splitter::ProtectedVolume volume{splitter::VolumeName::parse(name), primaries.at(name).get()};
-  if (list.added.contains(name)) volume.terms = list.added.at(name).terms;
+  if (const auto added = list.added.find(name); added != list.added.end()) {
+    volume.terms = added->second.terms;
+    volume.is_held = added->second.is_held;
+  }
   return volume;
 }
 
@@ -75,6 +78,7 @@ std::unique_ptr<splitter::FilePrimary> Station::begin_to_open(const std::string&
   PrimaryRequest request{name, options.paths.at(name), options.state};
   request.is_vouched_for =
       terms.claim_for(splitter::VolumeName::parse(name)) || terms.supersedes_until != Timestamp{};
+  request.is_of_machine = list.added.contains(name) && !list.added.at(name).machine.uuid.empty();
   return splitter::begin_to_open_primary(
       [request, check = std::move(check)] { return claim_primary(request, *check); }, std::move(leave));
 }

@@ -16,7 +16,7 @@ enum class VolumeVerb : uint8_t { kList, kAdd, kRemove, kHold, kLetGo };
 // Each may be given twice. The two sides may be of different releases, so fields are only ever added.
 struct VolumeOrder {
   VolumeVerb verb = VolumeVerb::kList;
-  AddedVolumes volumes;  // Only kAdd needs more than their names.
+  AddedVolumes volumes;  // Only kAdd needs more than their names. kList checks that their groups exist.
 };
 
 struct VolumeAnswer {

@@ -29,17 +29,30 @@ Task<> require_group(ClusterClient& cluster, std::string name) {
   co_await cluster.call_leader(parts.group, request, kClusterPatience);
 }
 
+Task<> require_groups(ClusterClient& cluster, const AddedVolumes& volumes) {
+  for (const auto& [name, volume] : volumes) {
+    try {
+      co_await require_group(cluster, name);
+    } catch (const Error& error) {
+      throw Error(error.code(), "nothing was changed: cannot protect {}: {}", name, error.what());
+    }
+  }
+}
+
 bool is_in_service(Station& station, const std::string& name) {
   return station.volumes->find(name) != nullptr && !station.volumes->failure_of(name);
 }
 
+// Another program may then have it, unless a call to its disk hangs.
 Task<> close_primary(Station& station, std::string name) {
-  auto entry = station.primaries.extract(name);
-  if (!entry) co_return;
+  if (!station.primaries.contains(name)) co_return;
+  std::shared_ptr<const nbd::Source> open = station.primaries.at(name)->source();
+  station.primaries.erase(name);
+  const Instant end = now() + kTimeToOpen;
+  while (open.use_count() > 1 && now() < end) co_await sleep_for(kBetweenLooks);  // Cancelled reads have it.
   // The last close of a device waits for its disk.
-  auto close = [open = entry.mapped()->source()]() mutable { open.reset(); };
-  entry = {};
-  co_await race(in_background(std::move(close)), sleep_for(kTimeToOpen));
+  auto close = [open = std::move(open)]() mutable { open.reset(); };
+  co_await race(in_background(std::move(close)), sleep_until(end));
 }
 
 // It stays in the list.
@@ -79,13 +92,7 @@ class Addition {
 
   // Returns those that it has started. One that is refused is left as it was, and the others stay.
   Task<std::vector<std::string>> run() {
-    for (const auto& [name, volume] : wanted_) {
-      try {
-        co_await require_group(station_.cluster, name);
-      } catch (const Error& error) {
-        throw Error(error.code(), "nothing was changed: cannot protect {}: {}", name, error.what());
-      }
-    }
+    co_await require_groups(station_.cluster, wanted_);
     co_await begin();
     for (const auto& [name, volume] : wanted_) {
       while (is_starting(name)) co_await sleep_for(kBetweenLooks);
@@ -104,6 +111,8 @@ class Addition {
       if (!is_news(station_, name, volume)) continue;
       news_.push_back(name);
       volume.terms.order = order;
+      if (const auto last = list.added.find(name); last != list.added.end() && volume.machine.uuid.empty())
+        std::tie(volume.machine, volume.is_held) = std::tie(last->second.machine, last->second.is_held);
       list.added[name] = volume;
     }
     if (news_.empty()) co_return;
@@ -198,6 +207,18 @@ Task<bool> remove_volume(Station& station, std::string name) {
   co_return true;
 }
 
+Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
+  const auto turn = co_await station.changing.acquire();
+  VolumeList list = station.list;
+  for (const auto& [name, volume] : volumes) {
+    if (!list.added.contains(name) || !is_in_service(station, name))
+      throw Error(ErrorCode::kFailed, "the splitter does not serve {}: see `varve host list`", name);
+    list.added.at(name).is_held = is_held;
+  }
+  co_await change_list(station, std::move(list));
+  for (const auto& [name, volume] : volumes) station.volumes->find(name)->protection().hold(is_held);
+}
+
 Task<VolumeAnswer> carry_out(Station& station, VolumeOrder order) {
   VolumeAnswer answer;
   if (order.verb == VolumeVerb::kAdd) {
@@ -206,7 +227,11 @@ Task<VolumeAnswer> carry_out(Station& station, VolumeOrder order) {
     for (const auto& [name, volume] : order.volumes) {
       if (co_await remove_volume(station, name)) answer.changed.push_back(name);
     }
-  } else if (order.verb != VolumeVerb::kList) {
+  } else if (order.verb == VolumeVerb::kHold || order.verb == VolumeVerb::kLetGo) {
+    co_await hold_volumes(station, std::move(order.volumes), order.verb == VolumeVerb::kHold);
+  } else if (order.verb == VolumeVerb::kList) {
+    co_await require_groups(station.cluster, order.volumes);
+  } else {
     throw Error(ErrorCode::kFailed, "the splitter is too old for that: replace it first");
   }
   answer.listen = station.options.server.listen;

@@ -37,6 +37,9 @@ class Protection {
   // Or tells the log more about the one that is open. Without a log, the next attachment does.
   void open_gap();
 
+  // While it is held, its first copy does not end, or else a gap is open.
+  void hold(bool is_held);
+
   // For ranges that history has wrong: records a gap, and returns once they have been copied.
   Task<> correct(const std::vector<Range>& ranges);
 

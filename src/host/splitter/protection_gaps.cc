@@ -25,7 +25,7 @@ bool has_left_this_history(const Note& note) { return note.went_alone && note.sy
 bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
   const bool differs = has_to_copy() || replica_.path.is_alone() || unreported_bypass() ||
-                       view.state.size != size || note_.origin.is_new ||
+                       view.state.size != size || note_.origin.is_new || replica_.is_held ||
                        replica_.origin.stage() == OriginStage::kAbandoned;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
   // Its note shows a bypass too, in case that file is lost.
@@ -47,6 +47,12 @@ void Protection::open_gap() {
   if (!log_) return;
   lapse();
   history_ = History::kAwaitsCopy;
+}
+
+void Protection::hold(bool is_held) {
+  if (std::exchange(replica_.is_held, is_held) == is_held || !is_held) return;
+  open_gap();
+  replica_.ledger.dirtied().notify();
 }
 
 void Protection::lapse(std::optional<Timestamp> heard_before_bypass) {
@@ -108,6 +114,7 @@ Task<> Protection::keep_copying() {
       });
       co_await copy();
       co_await wait_for_calm();
+      while (replica_.is_held && !has_to_copy()) co_await glance();
       // One that attached before its siblings asks for this only now, and should have it once it is
       // protected.
       while (can_ask_to_bypass(log_->progress()) && !promised_.may_bypass_after) co_await glance();
@@ -118,7 +125,7 @@ Task<> Protection::keep_copying() {
       // A note that still had dirty ranges would open a needless gap after a crash.
       co_await replica_.checkpoint();
       co_await replica_.before_synced();
-      if (has_to_copy()) continue;
+      if (has_to_copy() || replica_.is_held) continue;
       history_ = History::kWhole;
       admitted_ = ledger.generation();
       co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kSynced)));

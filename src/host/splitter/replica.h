@@ -18,7 +18,8 @@ enum class Trouble : uint8_t {
   kState,
   kOtherWriter,
   kBadSector,
-  kComparison
+  kComparison,
+  kMachine
 };
 
 class Replica {
@@ -89,6 +90,7 @@ class Replica {
   OriginDisk origin;
   Primary& primary = origin;
   WritePath path;
+  bool is_held = false;  // Its application does not write it alone yet, so no moment may be a point.
   bool has_another_primary = false;     // Than the note was written for.
   bool was_changed_while_away = false;  // As this start has found.
   Timestamp asked_at;                   // When the last attachment was asked for, by the host's clock.

@@ -57,7 +57,9 @@ void Splitter::count_volumes(size_t count) {
 Splitter::Entry& Splitter::enter(const ProtectedVolume& given) {
   if (given.terms) host_.own_terms[given.name.text()] = *given.terms;
   ++host_.volumes_in[given.name.group];
-  return entries_.emplace_back(host_, given);
+  Entry& entry = entries_.emplace_back(host_, given);
+  entry.volume.protection().hold(given.is_held);
+  return entry;
 }
 
 // False if the group has one.

@@ -16,6 +16,7 @@ struct ProtectedVolume {
   VolumeName name;
   Primary* primary = nullptr;      // It must outlive the volume.
   std::optional<DiskTerms> terms;  // In place of the splitter's.
+  bool is_held = false;            // As in Protection::hold().
 };
 
 struct SplitterOptions {

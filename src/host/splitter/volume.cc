@@ -74,6 +74,7 @@ void Volume::on_connect() {
   rollback_.require_none();
   if (shrinking_) throw Error(ErrorCode::kDenied, "{} is being resized", name().text());
   ++clients_;
+  ++connections_;
 }
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {

@@ -29,6 +29,8 @@ class Volume : public nbd::Export {
   std::string trouble() const { return replica_.trouble(); }
   bool is_protected() const { return protection_.is_protected(); }
   bool has_clients() const { return clients_ > 0; }
+  uint64_t connections() const { return connections_; }  // So far.
+  void note_machine_trouble(std::string text) { replica_.note_trouble(Trouble::kMachine, std::move(text)); }
   bool is_reshaping() const { return reshaping_.in_use() > 0; }
 
   // Whether it is still starting, or a write has waited for the cluster for a while.
@@ -66,6 +68,7 @@ class Volume : public nbd::Export {
   Protection protection_;
   Promise<> started_;  // Set whatever came of it.
   uint32_t clients_ = 0;
+  uint64_t connections_ = 0;
   bool shrinking_ = false;
   Semaphore reshaping_{1};  // Held by a resize or a rollback.
   Rollback rollback_;
