@@ -159,6 +159,36 @@ def test_each_add_has_its_own_from(shared_lab):
     assert (lab.restore("from@latest") / "a.img").read_bytes() == content
 
 
+def test_a_groups_from_must_name_all_of_the_splitters_volumes_of_it(shared_lab):
+    lab = shared_lab
+    lab.create_group("mix")
+    host, order = start(lab, "mix/a", "mix/b")
+    point = lab.bookmark("mix", "then")
+    disks = [f"mix/{name}={lab.dir}/new-{name}" for name in "ab"]
+    for volume in host.volumes:
+        write(host, volume)
+    for volume in host.volumes:
+        order("remove", volume)
+        assert "would leave mix/b" in order("add", disks[0], "--from", point, "--fill", expect=2).stderr
+    order("add", *disks, "--from", point, "--fill")
+    lab.wait("mix", "protected")
+    assert not any(any(image.read_bytes()) for image in lab.restore("mix@latest").glob("*.img"))
+
+
+def test_a_from_on_the_command_line_counts_for_a_volume_that_was_added(shared_lab):
+    lab = shared_lab
+    lab.create_group("both")
+    host, order = start(lab)
+    order("add", pair(lab, "both/v"))
+    lab.wait("both", "protected")
+    point, content = lab.bookmark("both", "then"), lab.primary("both/v").read_bytes()
+    host.stop()
+    lab.primary("both/v").write_bytes(b"")
+    host.command += ["--from", str(point), "--fill", pair(lab, "both/v")]
+    host.start()
+    assert host.client("both/v").pread(MiB, 0) == content
+
+
 def test_orders_can_be_repeated_after_kills_and_replacements_and_the_others_go_on(shared_lab):
     lab = shared_lab
     for group in ("busy", "moving"):

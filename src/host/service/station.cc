@@ -11,6 +11,7 @@
 #include "host/service/door.h"
 #include "host/service/primary_claim.h"
 #include "host/service/standby.h"
+#include "host/splitter/note_file.h"
 
 namespace varve::service {
 namespace {
@@ -42,6 +43,16 @@ Station::Station(StationOptions given, ClusterClient& client) : options(std::mov
 void Station::recall_volumes() {
   list = read_volume_list(options.state);
   is_list_unsaved = list.yield_to(command_line);
+  // What the command line newly says of a disk counts, though that was added.
+  const splitter::DiskTerms given = options.splitter.terms();
+  for (auto& [name, volume] : list.added) {
+    if (!command_line.contains(name) || std::filesystem::absolute(command_line.at(name)) != volume.path)
+      continue;
+    const auto parts = splitter::VolumeName::parse(name);
+    const std::optional<splitter::Claim> claim = given.claim_for(parts);
+    if (claim && !splitter::read_note(options.state, parts).find_claim(claim->sum)) volume.terms = given;
+    volume.terms.supersedes_until = std::max(volume.terms.supersedes_until, given.supersedes_until);
+  }
   name_volumes();
 }
 

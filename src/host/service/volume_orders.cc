@@ -86,6 +86,24 @@ bool is_news(Station& station, const std::string& name, const AddedVolume& wante
   return false;
 }
 
+// The log takes one process's volumes for one command line's, and so would not await those that are left out.
+void require_whole_group(const Station& station, const AddedVolumes& wanted, std::set<std::string> others) {
+  for (const auto& [name, path] : station.options.paths) others.insert(name);
+  for (const auto& [name, volume] : wanted) {
+    const VolumeName parts = VolumeName::parse(name);
+    const auto claim = volume.terms.claim_for(parts);
+    if (!claim || !claim->is_of_group || claim->source != parts || claim->point == "latest") continue;
+    for (const std::string& other : others) {
+      if (wanted.contains(other) || !other.starts_with(parts.group + "/")) continue;
+      throw Error(
+          ErrorCode::kUsage,
+          "--from {0} takes the group back, and would leave {1} as it is\nNothing was changed. Remove "
+          "both, and add them in one command. To take back only {2}, give `--from {2}@{3}`",
+          claim->from(), other, name, claim->point);
+    }
+  }
+}
+
 class Addition {
  public:
   Addition(Station& station, AddedVolumes volumes) : station_(station), wanted_(std::move(volumes)) {}
@@ -219,14 +237,16 @@ Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
   for (const auto& [name, volume] : volumes) station.volumes->find(name)->protection().hold(is_held);
 }
 
-Task<VolumeAnswer> carry_out(Station& station, VolumeOrder order) {
+Task<VolumeAnswer> carry_out(Station& station, std::set<std::string>& removed, VolumeOrder order) {
   VolumeAnswer answer;
   if (order.verb == VolumeVerb::kAdd) {
+    require_whole_group(station, order.volumes, removed);
     answer.changed = co_await Addition(station, std::move(order.volumes)).run();
   } else if (order.verb == VolumeVerb::kRemove) {
     for (const auto& [name, volume] : order.volumes) {
       if (co_await remove_volume(station, name)) answer.changed.push_back(name);
     }
+    removed.insert(answer.changed.begin(), answer.changed.end());
   } else if (order.verb == VolumeVerb::kHold || order.verb == VolumeVerb::kLetGo) {
     co_await hold_volumes(station, std::move(order.volumes), order.verb == VolumeVerb::kHold);
   } else if (order.verb == VolumeVerb::kList) {
@@ -252,6 +272,7 @@ Task<> take_volume_orders(Station& station) {
       spdlog::warn("{} is left out, since it was removed: take it off the command line, or add it again",
                    name);
   }
+  std::set<std::string> removed;  // By this process.
   // A state directory that is full or has failed says so in other ways.
   for (Duration pause = 100ms;; pause = std::min<Duration>(2 * pause, 5s)) {
     try {
@@ -259,7 +280,8 @@ Task<> take_volume_orders(Station& station) {
       if (station.is_list_unsaved) co_await change_list(station, station.list);
       auto door = co_await open_door(*station.state, station.options.state, kVolumeDoor);
       turn = {};
-      co_await answer_volume_orders(std::move(door), std::bind_front(carry_out, std::ref(station)));
+      co_await answer_volume_orders(std::move(door),
+                                    std::bind_front(carry_out, std::ref(station), std::ref(removed)));
     } catch (const Error& error) {
       spdlog::debug("listening for `varve volume add`: {}", error.what());
     }
