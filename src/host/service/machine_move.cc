@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kTimeForLock = 30s;
+constexpr Duration kTimeForLock = 90s;  // The splitter's look at a guest may take a minute.
 constexpr std::string_view kRawSuffix = ".varve-raw";
 constexpr size_t kLongestDomainPart = 48;
 
