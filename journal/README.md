@@ -6,7 +6,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | On | Entries |
 | --- | --- |
-| Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [adding-volumes](adding-volumes.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md), [change-of-origin](change-of-origin.md), [proving-a-half-filled-disk](proving-a-half-filled-disk.md), [checked-reads](checked-reads.md) |
+| Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [adding-volumes](adding-volumes.md), [running-guests](running-guests.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md), [change-of-origin](change-of-origin.md), [proving-a-half-filled-disk](proving-a-half-filled-disk.md), [checked-reads](checked-reads.md) |
 | Logs and time | [hash-chain](hash-chain.md), [strays](strays.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [evidence-against-labels](evidence-against-labels.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md), [upgrade-witness](upgrade-witness.md), [etcd-voters](etcd-voters.md), [etcd-damage](etcd-damage.md) |
 | The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [store-answers](store-answers.md), [reading-back](reading-back.md) |

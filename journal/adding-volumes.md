@@ -32,5 +32,6 @@ Two things could have paused the other volumes, and are kept off the loop. A pro
 - **A volume is in the saved list from before it starts until after it has stopped.** The other order would let a client write to a volume that the next start does not serve.
 - **Each command's `--from` is a new one.** A note remembers the `--from` options that it has used, since one may stay on a command line for years. A second `volume add --from orders@latest --fill` would have passed for such a leftover. So each command draws a number, which goes into the option's checksum, and the list keeps it for restarts.
 - **A volume of the command line can be removed.** To refuse would send the operator back to `--replace`. The list notes its name and path, and forgets them once the command line no longer has that pair. Otherwise a restart would claim a disk that has gone to other use.
+- **A `--from` for a group must name all of the splitter's volumes of it.** A model tester took one of two back, and got a point that mixed two days. The log awaits only other splitters' volumes, since it took one process for one command line. The same tester found that a command line's new `--from` lost to an earlier `add`, so an emptied disk was served as zeros. An option that the note has not used now wins.
 - **A successor reads the list only after the running splitter has let it in.** That one takes no order from then on. An order that waits is cut off when it exits, and the command gives it again to the successor.
 - **A splitter that has been given orders does not exit when its last volume fails.** It could not be told to remove that volume otherwise.

@@ -55,7 +55,7 @@ With the splitter stopped for 12 ms in every 14, two moves took 6.5 and 8.5 s, a
 | An NBD disk, and a second connection that does wait, swapped in through the monitor | Chosen elsewhere, as in a container or a user's session. It must be done again after each start of the guest, which the splitter sees as a new connection |
 | A FUSE export or a relay for each disk | One more process whose death fails the guest's I/O, and that something must start |
 
-The device was run once inside an emulated Debian 12 host, with the package, systemd and libvirt's own user, and without AppArmor. The definition also asks for `<reconnect>`, which libvirt 9.2 and later should keep, and the swap is then left out. No such libvirt was run.
+The device was run once inside an emulated Debian 12 host, with the package, systemd and libvirt's own user, and without AppArmor. A second run, at twice the load, failed at the release: the splitter's look at the guest held the lock for over the 30 s that the command waited. It now waits 90 s, which was not run there. The definition also asks for `<reconnect>`, which libvirt 9.2 and later should keep, and the swap is then left out. No such libvirt was run.
 
 ## No point before the switch
 
