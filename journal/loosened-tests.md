@@ -817,3 +817,9 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 | `RottenBase.IsFoundOnceItsVerdictIsSixHoursOld` and `Allotment.ACollectorThatWentBack...` follow new signatures | The assertions are the same |
 | Seven cases moved to `fixed/` | Only a comment changed |
 | The simulated world's events and copies, the shards, the workers' sessions, and the second checker's exit on an exception | As strict. Events keep their order, and an exception still exits with 1 |
+
+## A host that must vouch
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| In `Mirror.AMoveShipsAgainACommitThatNeverReachedTheFirstBucket` the host vouches once the nodes are back | It passed only while the log lay on `n3` and `n1`. On `n1` and `n2` the log is rightly in doubt after both have restarted, and this host, unlike a splitter, speaks only when told to. It writes nothing, and the assertions are the same | Not yet checked |

@@ -656,6 +656,8 @@ TEST(Mirror, AMoveShipsAgainACommitThatNeverReachedTheFirstBucket) {
     for (const auto& [name, machine] : site.machines) site.kill(name);
     site.hook = {};
     co_await point_at(site, second);
+    // Every copy has restarted, so a splitter would vouch.
+    co_await site.save("g", make_record(RecordKind::kVouch, encode(Vouch{})));
     EXPECT_THAT((co_await await_job(site.admin, AdoptRequest{}, kPatience)).losses, IsEmpty());
     co_await expect_whole(second, {mirrored, co_await site.ship("g")});
   });
