@@ -6,7 +6,7 @@ namespace varve::cli {
 namespace {
 
 constexpr size_t kWarrantsAtOnce = 64;
-constexpr size_t kPlansAtOnce = 16;
+constexpr size_t kPlansAtOnce = 64;
 constexpr size_t kMostNamed = 20;
 
 control::SetPolicy operation_for(const GroupChange& change, Warrant warrant) {

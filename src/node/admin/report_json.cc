@@ -22,22 +22,6 @@ json describe_ranges(const auto& ranges) {
   return list;
 }
 
-json describe_attention(const std::vector<Concern>& concerns) {
-  json list = json::array();
-  for (const Concern& concern : concerns) {
-    list.push_back({{"cause", concern.text().name},
-                    {"severity", severity_name(concern.text().severity)},
-                    {"fact", concern.fact()},
-                    {"detail", concern.detail},
-                    {"remedy", concern.text().remedy},
-                    {"since", time_or_null(concern.since)},
-                    {"deadline", time_or_null(concern.deadline)},
-                    {"subjects", concern.subjects},
-                    {"groups", concern.groups}});
-  }
-  return list;
-}
-
 // The lists that may lack something, so that an empty one does not mean none.
 json unknown_lists(const GroupReport& group) {
   json names = json::array();
@@ -143,6 +127,22 @@ json describe(const AuditEntry& entry) {
           {"node", entry.node},
           {"action", entry.action},
           {"detail", entry.detail}};
+}
+
+json describe_attention(const std::vector<Concern>& concerns) {
+  json list = json::array();
+  for (const Concern& concern : concerns) {
+    list.push_back({{"cause", concern.text().name},
+                    {"severity", severity_name(concern.text().severity)},
+                    {"fact", concern.fact()},
+                    {"detail", concern.detail},
+                    {"remedy", concern.text().remedy},
+                    {"since", time_or_null(concern.since)},
+                    {"deadline", time_or_null(concern.deadline)},
+                    {"subjects", concern.subjects},
+                    {"groups", concern.groups}});
+  }
+  return list;
 }
 
 json describe(const GroupPolicy& policy) {

@@ -10,6 +10,7 @@ namespace varve {
 
 nlohmann::json time_or_null(const std::optional<Timestamp>& time);
 
+nlohmann::json describe_attention(const std::vector<Concern>& concerns);
 nlohmann::json describe(const AuditEntry& entry);
 nlohmann::json describe(const GroupPolicy& policy);
 nlohmann::json describe(const Bookmark& bookmark);

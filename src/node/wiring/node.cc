@@ -18,6 +18,7 @@
 #include "node/collect/damage.h"
 #include "node/collect/roll_call.h"
 #include "node/control/control_service.h"
+#include "node/control/webhook.h"
 #include "node/history/drills.h"
 #include "node/history/limited_history.h"
 #include "node/history/recent_uploads.h"
@@ -159,6 +160,7 @@ class WiredNode : public Node {
   AdminService admin_;
   UpgradeService upgrade_;
   control::ControlService control_;
+  control::WebhookService webhook_{{name_, kv_, *directory_, cluster_, audit_}, server_};
   DamageFollower damage_{cluster_};
 };
 

@@ -1,0 +1,87 @@
+"""Each change of what needs attention reaches the webhook, signed and in order."""
+
+import base64
+import hmac
+import http.server
+import json
+import re
+import ssl
+import threading
+from pathlib import Path
+
+import pytest
+
+from lab.harness.programs import MiB, run, wait_until
+
+CHECK = re.search(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/webhook.md").read_text(), re.S)[1]
+
+
+class Receiver(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        body, status = self.rfile.read(int(self.headers["content-length"])), self.server.status
+        self.server.calls.append((status, self.headers, body))
+        self.send_response(status)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def receiver(folder):
+    certificate, key = folder / "hook.pem", folder / "hook.key"
+    name = ("-subj", "/CN=hook", "-addext", "subjectAltName=IP:127.0.0.1")
+    run("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", *name, "-out", certificate, "-keyout", key)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        server.calls, server.status, server.certificate = [], 204, certificate
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
+    url = f"https://127.0.0.1:{receiver.server_port}/sesame"
+    lab.create_group("g")
+    host = lab.protect("g/v", size=MiB)
+
+    def told(status=204):
+        events = [json.loads(body) for answered, _, body in receiver.calls if answered == status]
+        return [(each["change"], each["cause"], event["id"]) for event in events for each in event.get("changes", ())]
+
+    def hear(change, cause, status=204):
+        def find():
+            return next((each for each in told(status) if each[:2] == (change, cause)), None)
+
+        return wait_until(find, f"{cause} to be {change}", timeout=180)
+
+    assert "no webhook" in lab.varve("webhook", "test", expect=1).stderr
+    lab.varve("webhook", "set", "file:///nothing", expect=2)
+    lab.varve("webhook", "set", url, config=lab.host_config, expect=1)
+    lab.varve("webhook", "set", url)
+    assert "certificate" in lab.varve("webhook", "test", expect=1).stderr and not receiver.calls
+    secret = lab.json("webhook", "set", url, "--ca", receiver.certificate)["secret"]
+    lab.varve("webhook", "test")
+
+    receiver.status = 503
+    host.stop()
+    refused = hear("raised", "splitter-stopped", 503)
+    wait_until(lambda: "503" in lab.json("webhook", "show")["trouble"], "the trouble to show")
+    lab.kill("node1")
+    receiver.status = 204
+    assert hear("raised", "splitter-stopped") == refused
+    host.start()
+    assert told().index(refused) < told().index(hear("raised", "node-down"))
+    hear("resolved", "splitter-stopped")
+    said = lab.varve("audit").stdout
+    assert "set-webhook" in said and "sesame" not in said and secret not in lab.varve("webhook", "show").stdout
+
+    lab.kill(*lab.names("etcd"))
+    hear("raised", "etcd-down")
+    assert "node-down" in {each["cause"] for each in json.loads(receiver.calls[-1][2])["attention"]}
+    for _, headers, body in receiver.calls:
+        names = {"base64": base64, "hmac": hmac, "secret": secret, "headers": headers, "body": body}
+        exec(CHECK, names)
+        assert names["is_genuine"] and json.loads(body)["id"] == headers["webhook-id"]
