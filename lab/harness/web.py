@@ -1,12 +1,14 @@
 """A lab's HTTP API, and a real browser for its console."""
 
 import http.client
+import http.server
 import os
 import shutil
 import ssl
+import threading
 import tomllib
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from selenium import webdriver
@@ -17,6 +19,7 @@ from selenium.webdriver.remote.webelement import WebElement
 from selenium.webdriver.support.wait import WebDriverWait
 
 from lab.harness.estate import Lab
+from lab.harness.programs import run
 
 
 def authority(lab: Lab) -> str:
@@ -40,6 +43,26 @@ def respond(
         )
         response = connection.getresponse()
         return response.status, response.headers, response.read()
+
+
+@contextmanager
+def serve_https(
+    handler: Callable[..., http.server.BaseHTTPRequestHandler], folder: Path
+) -> Iterator[http.server.HTTPServer]:
+    """A server on a free port of loopback. Its certificate signs itself, and is server.pem in `folder`."""
+    certificate, key = folder / "server.pem", folder / "server.key"
+    name = ("-subj", "/CN=server", "-addext", "subjectAltName=IP:127.0.0.1")
+    run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *name, "-out", certificate, "-keyout", key)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        # A browser opens connections that it never uses, which must not hold up the others.
+        server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
 
 
 def open_browser(profile: Path) -> webdriver.Chrome:

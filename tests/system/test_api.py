@@ -5,7 +5,6 @@ import http.server
 import json
 import os
 import re
-import threading
 import time
 from pathlib import Path
 
@@ -13,7 +12,7 @@ import pytest
 
 from lab.harness.api import Api
 from lab.harness.programs import MiB, wait_until
-from lab.harness.web import open_browser, respond
+from lab.harness.web import open_browser, respond, serve_https
 
 ROOT = Path(__file__).parents[2]
 
@@ -238,23 +237,22 @@ def test_another_origin_cannot_use_the_consoles_cookie(shared_lab, api, folder):
 
     (folder / "pages").mkdir()
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=folder / "pages")
-    post = """const [url, name, mode, done] = arguments;
-        fetch(url, {method: "POST", mode, credentials: "include", body: JSON.stringify({name})})
-            .then(response => done(response.type), () => done("failed"))"""
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as other, open_browser(folder) as browser:
-        threading.Thread(target=other.serve_forever, daemon=True).start()
+    send = """const [url, options, done] = arguments;
+        fetch(url, {credentials: "include", ...options}).then(() => done(), () => done())"""
+
+    def create(name, mode):
+        options = {"method": "POST", "mode": mode, "body": json.dumps({"name": name})}
+        browser.execute_async_script(send, f"{own}/api/v1/groups", options)
+
+    with serve_https(handler, folder) as other, open_browser(folder) as browser:
         browser.get(own)
-        browser.add_cookie({"name": "__Host-varve", "value": api.token, "secure": True, "sameSite": "None"})
-        browser.execute_async_script(post, f"{own}/api/v1/groups", "wanted", "cors")
-        # Another port of a node's machine gets the cookie too, and so does any page if SameSite is ignored.
-        for page in (
-            f"http://127.0.0.1:{other.server_port}",
-            f"https://127.0.0.1:{lab.process('node1')['ports'][1]}/x",
-        ):
-            browser.get(page)
-            for mode in ("no-cors", "cors"):
-                browser.execute_async_script(post, f"{own}/api/v1/groups", "forged", mode)
-        other.shutdown()
+        login = {"headers": {"Authorization": f"Bearer {api.token}"}}
+        browser.execute_async_script(send, f"{own}/api/v1/session", login)
+        create("wanted", "cors")
+        # Another port of a node's machine is the same site, so SameSite does not hold the cookie back.
+        browser.get(f"https://127.0.0.1:{other.server_port}")
+        for mode in ("no-cors", "cors"):
+            create("forged", mode)
     api("GET", "groups/wanted")
     api("GET", "groups/forged", expect=404)
 

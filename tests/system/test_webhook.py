@@ -5,13 +5,12 @@ import hmac
 import http.server
 import json
 import re
-import ssl
-import threading
 from pathlib import Path
 
 import pytest
 
-from lab.harness.programs import MiB, run, wait_until
+from lab.harness.programs import MiB, wait_until
+from lab.harness.web import serve_https
 
 CHECK = re.search(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/webhook.md").read_text(), re.S)[1]
 
@@ -29,17 +28,9 @@ class Receiver(http.server.BaseHTTPRequestHandler):
 
 @pytest.fixture
 def receiver(folder):
-    certificate, key = folder / "hook.pem", folder / "hook.key"
-    name = ("-subj", "/CN=hook", "-addext", "subjectAltName=IP:127.0.0.1")
-    run("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", *name, "-out", certificate, "-keyout", key)
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(certificate, key)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
-        server.socket = tls.wrap_socket(server.socket, server_side=True)
-        server.calls, server.status, server.certificate = [], 204, certificate
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+    with serve_https(Receiver, folder) as server:
+        server.calls, server.status, server.certificate = [], 204, folder / "server.pem"
         yield server
-        server.shutdown()
 
 
 def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
