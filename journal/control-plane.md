@@ -45,3 +45,34 @@ Bookmarks that are not pinned leave no audit entry. An hourly script for 400 gro
 ## The description
 
 `openapi.json` is made from the table that also matches and checks requests, so a route cannot be missing from it. The schemas of the answers are written out, and the tests' client holds every answer against them.
+It also passed `openapi-spec-validator` 0.9.0, once.
+
+## Requests from another origin
+
+`SameSite=Strict` is not enough, since any port of a node's machine is the same site. The first browser test forged its requests from a plain HTTP page and from another node's page, and passed with the check removed: no forged request took effect from either.
+From an HTTPS page on another port, Chromium sends the cookie, and without the check the group is made. The check reads `Sec-Fetch-Site`, or else `Origin`, so the console needs no token of its own.
+
+## The webhook
+
+| Question | Choice |
+| --- | --- |
+| In each node's config, or in etcd? | In etcd, so that one command sets it. Each node keeps a copy in memory, so an outage of etcd is told too |
+| Who sends? | The first node by name that answers. A lease in etcd would fall silent just when etcd does, and two fixed senders would both be lost with two of three nodes |
+| What is resolved? | Only what a survey could have seen. When its site died, the tester's Alertmanager first sent "resolved" for every open alert |
+| What if events are lost? | Each has the whole list |
+
+A webhook that fails does not itself need attention yet. Only `varve webhook show` and the node's log tell.
+
+## Times
+
+One run each, on three nodes of the development build, with the lab's store at 50 to 300 ms. Other work held the load of the 32 cores at about 75. The old command was not timed beside them.
+
+| | 1 MiB changed | 512 MiB changed |
+| --- | --- | --- |
+| `POST /rollback`, until its 202 | 0.4 s | 0.5 s |
+| From then until the job had ended | 4.3 s | 27.7 s |
+| `varve rollback`, to undo it | 5.8 s | 30.9 s |
+
+A bookmark took 0.13 s through the API and 0.16 s by the command, as medians of nine. `apply` made 400 groups in 5.5 s. Shortening all their retention took 13.1 s with 16 plans at once, since each surveys its own group. It now sends 64 at once.
+
+In the simulated world a rollback's node was killed, cut from etcd, or cancelled at a random step, for 150 seeds each, and none failed. With the save before the decision removed, all three tests fail.

@@ -823,3 +823,15 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 | Change | Why | Checked |
 | --- | --- | --- |
 | In `Mirror.AMoveShipsAgainACommitThatNeverReachedTheFirstBucket` the host vouches once the nodes are back | It passed only while the log lay on `n3` and `n1`. On `n1` and `n2` the log is rightly in doubt after both have restarted, and this host, unlike a splitter, speaks only when told to. It writes nothing, and the assertions are the same | Not yet checked |
+
+| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before the write | It mends L6 | Not yet checked |
+| `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt` became `AChangeIsForgottenOnlyIfTwoMembersLackIt` | The vote on a mark is gone, since every read takes two members. It asks the same of a member that has lost the row | Not yet checked |
+| `EtcdTest.CommitsOnlyWhatIsExpected` expects a new revision for each commit that has an expectation | Each writes a receipt. It also demands that the key keeps its revision | Not yet checked |
+| `EtcdTest.AValueThatHasLostItsSeal...` sees the rot by that member's digest | A read no longer shows it. The assertions are the same | Not yet checked |
+| Two tests in `test_etcd_members.py` also delete `etcd.read` and the bucket's marks | They need nodes that know nothing of the change, to test one that does. The assertions are the same | Not yet checked |
+
+## Jobs and the webhook
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `test_the_fixtures_hold_every_kind_of_key_and_file` excuses the keys under `jobs/` and `webhook/` | They are new, so no fixture has them. The next release's should hold an ended job and a webhook | Not yet checked |

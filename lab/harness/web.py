@@ -52,7 +52,9 @@ def serve_https(
     """A server on a free port of loopback. Its certificate signs itself, and is server.pem in `folder`."""
     certificate, key = folder / "server.pem", folder / "server.key"
     name = ("-subj", "/CN=server", "-addext", "subjectAltName=IP:127.0.0.1")
-    run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *name, "-out", certificate, "-keyout", key)
+    run(
+        "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *name, "-out", certificate, "-keyout", key
+    )
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(certificate, key)
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:

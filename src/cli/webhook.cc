@@ -15,9 +15,10 @@ struct Options {
 
 Task<> replace(Invocation& invocation, std::optional<control::Webhook> webhook) {
   ClusterClient& cluster = invocation.cluster();
-  co_await with_warrant(cluster, std::string(control::kWebhookSubject), kPatience, [&](Warrant warrant) -> Task<> {
-    co_await cluster.call_any(control::SetWebhookRequest{webhook, warrant}, kPatience);
-  });
+  co_await with_warrant(cluster, std::string(control::kWebhookSubject), kPatience,
+                        [&](Warrant warrant) -> Task<> {
+                          co_await cluster.call_any(control::SetWebhookRequest{webhook, warrant}, kPatience);
+                        });
 }
 
 Task<> set(Invocation& invocation, const Options& options) {
@@ -29,10 +30,11 @@ Task<> set(Invocation& invocation, const Options& options) {
   }
   co_await replace(invocation, webhook);
   const std::string secret = "whsec_" + to_base64(std::string(webhook.secret.begin(), webhook.secret.end()));
-  invocation.print({{"url", webhook.url}, {"secret", secret}},
-                   fmt::format("The webhook is set. Its events are signed with this secret, which is shown only "
-                               "now:\n{}",
-                               secret));
+  invocation.print(
+      {{"url", webhook.url}, {"secret", secret}},
+      fmt::format("The webhook is set. Its events are signed with this secret, which is shown only "
+                  "now:\n{}",
+                  secret));
 }
 
 Task<> remove(Invocation& invocation) {
@@ -41,7 +43,8 @@ Task<> remove(Invocation& invocation) {
 }
 
 Task<> show(Invocation& invocation) {
-  const control::WebhookNews news = co_await invocation.cluster().call_any(control::ShowWebhookRequest{}, kPatience);
+  const control::WebhookNews news =
+      co_await invocation.cluster().call_any(control::ShowWebhookRequest{}, kPatience);
   Table rows = {{"Address", news.url},
                 {"Last accepted", news.delivered ? format_time(*news.delivered) : "never"},
                 {"Waiting", format_count(news.waiting, "event")},
@@ -64,7 +67,8 @@ const Registration kWebhook([](CLI::App& varve) {
   CLI::App& family = add_family(varve, "webhook", "Send each change of what needs attention to an address");
   auto [command, options] = add_command(family, "set", "Set the address, and print a new secret", set);
   command.add_option("URL", options.url, "It gets a POST for each change")->required();
-  command.add_option("--ca", options.authority, "The authority of its certificate, if not one of the system's")
+  command
+      .add_option("--ca", options.authority, "The authority of its certificate, if not one of the system's")
       ->type_name("FILE");
   add_examples(command, {"varve webhook set https://alerts.example.com/varve"});
   add_runner(family, "show", "Show the address, and whether events reach it", show);

@@ -40,7 +40,7 @@ def test_the_description_has_every_route_and_each_answers_as_it_says(shared_lab,
     damage(shared_lab, "all")
     job = api.ended(api("POST", "groups/all/rollback", {"at": "good"}, expect=202))
     names = {"group": "all", "volume": "v", "bookmark": "good", "job": job["id"]}
-    examples = {"name": "new", "at": "good", "pinned": True, "policy": {}}
+    examples = {"name": "new", "at": "good", "pinned": True, "policy": {}, "host": "new"}
     described = set()
     for pattern, operations in api.description["paths"].items():
         path = pattern.format(**names)
@@ -194,6 +194,14 @@ def test_the_command_line_and_the_api_refuse_the_same_acts(shared_lab, api):
     assert lab.primary("rules/v").read_bytes().startswith(b"later")
 
 
+def test_a_host_joins_with_an_invitation_of_the_api(shared_lab, api, folder):
+    limited = Api(shared_lab, shared_lab.json("token", "--role", "admin", "--groups", "dev-*")["token"])
+    limited("POST", "invitations", {"host": "db1", "groups": ["prod"]}, expect=403)
+    invited = limited("POST", "invitations", {"host": "db1", "valid": "10m"}, expect=201)
+    joined = shared_lab.json("join", invited["token"], "-o", folder / "host.toml")
+    assert (joined["name"], joined["groups"]) == ("db1", invited["groups"]) and invited["groups"] == ["dev-*"]
+
+
 def test_bad_requests_change_nothing(shared_lab, api):
     for path, body, status, words in (
         ("groups", "{", 400, "JSON"),
@@ -212,6 +220,8 @@ def test_bad_requests_change_nothing(shared_lab, api):
         ("groups/x/rollback?confirm=zz", '{"at": "b"}', 400, "confirm"),
         ("groups/x/rollback?confirm=82", '{"at": "b"}', 400, "confirm"),
         ("groups/x/rollback", '{"at": "b"}', 404, "no group"),
+        ("invitations", '{"host": "h", "groups": [1]}', 400, "string[]"),
+        ("invitations", '{"host": "h", "groups": []}', 400, "empty"),
         ("jobs/1/cancel", "", 400, "id"),
         ("jobs/0123456789abcdef/cancel", "", 404, "no job"),
         ("status", "{}", 405, "GET"),

@@ -40,6 +40,10 @@ NEED_NOT_OPEN = {
     "locks/bucket",  # Any other text makes a pass renew every lock. The lab's store has no versions.
     "collection/kept/packs/ID",  # These two say all by being there.
     "revocations-doubt",
+    "jobs/running/ID",  # No release has stored these four yet. scripts/layouts guards them.
+    "jobs/ended/ID",
+    "webhook/target",
+    "webhook/progress",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 

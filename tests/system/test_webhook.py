@@ -12,7 +12,9 @@ import pytest
 from lab.harness.programs import MiB, wait_until
 from lab.harness.web import serve_https
 
-CHECK = re.search(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/webhook.md").read_text(), re.S)[1]
+CHECK = re.search(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/webhook.md").read_text(), re.S)[
+    1
+]
 
 
 class Receiver(http.server.BaseHTTPRequestHandler):
@@ -40,7 +42,11 @@ def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
 
     def told(status=204):
         events = [json.loads(body) for answered, _, body in receiver.calls if answered == status]
-        return [(each["change"], each["cause"], event["id"]) for event in events for each in event.get("changes", ())]
+        return [
+            (each["change"], each["cause"], event["id"])
+            for event in events
+            for each in event.get("changes", ())
+        ]
 
     def hear(change, cause, status=204):
         def find():
@@ -67,7 +73,9 @@ def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
     assert told().index(refused) < told().index(hear("raised", "node-down"))
     hear("resolved", "splitter-stopped")
     said = lab.varve("audit").stdout
-    assert "set-webhook" in said and "sesame" not in said and secret not in lab.varve("webhook", "show").stdout
+    assert (
+        "set-webhook" in said and "sesame" not in said and secret not in lab.varve("webhook", "show").stdout
+    )
 
     lab.kill(*lab.names("etcd"))
     hear("raised", "etcd-down")

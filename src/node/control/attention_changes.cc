@@ -10,10 +10,13 @@ using Names = std::set<std::string>;
 
 std::string text_of(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
 
-// A group that no leader answers for shows none of its own symptoms, and without etcd many others are unknown.
+// A group that no leader answers for shows none of its own symptoms, and without etcd many others are
+// unknown.
 bool sees_all_of(const json& entry, const ClusterReport& report) {
   const auto touched = entry.value("groups", Names());
-  const auto is_unseen = [&](const GroupReport& group) { return !group.log && touched.contains(group.group.name); };
+  const auto is_unseen = [&](const GroupReport& group) {
+    return !group.log && touched.contains(group.group.name);
+  };
   return report.etcd_answered && report.unanswered.empty() && std::ranges::none_of(report.groups, is_unseen);
 }
 
@@ -44,7 +47,8 @@ std::optional<json> note_changes(std::map<std::string, std::string>& told, const
     if (told.contains(cause)) {
       const json before = json::parse(told[cause]);
       if (!sees_all_of(before, report)) keep_names_of(before, entry);
-      if (std::ranges::all_of(kLists, [&](const char* list) { return entry[list] == before[list]; })) continue;
+      if (std::ranges::all_of(kLists, [&](const char* list) { return entry[list] == before[list]; }))
+        continue;
     }
     add(entry, told.contains(cause) ? "changed" : "raised");
     told[cause] = text_of(entry);
@@ -61,7 +65,8 @@ std::optional<json> note_changes(std::map<std::string, std::string>& told, const
   if (changes.empty()) return std::nullopt;
   json attention = json::array();
   for (const std::string& cause : causes) attention.push_back(json::parse(told[cause]));
-  return json{{"changes", changes}, {"attention", attention}, {"text", fmt::format("{}", fmt::join(lines, "\n"))}};
+  return json{
+      {"changes", changes}, {"attention", attention}, {"text", fmt::format("{}", fmt::join(lines, "\n"))}};
 }
 
 }  // namespace varve::control

@@ -43,7 +43,8 @@ void drop_excess(WebhookProgress& progress) {
   std::vector<WebhookEvent>& waiting = progress.waiting;
   size_t bytes = 0;
   for (const WebhookEvent& event : waiting) bytes += event.body.size();
-  while (waiting.size() > 1 && (bytes > kMostWaitingBytes || runtime().wall_time() > waiting[0].time + kTriedFor)) {
+  while (waiting.size() > 1 &&
+         (bytes > kMostWaitingBytes || runtime().wall_time() > waiting[0].time + kTriedFor)) {
     bytes -= waiting[0].body.size();
     waiting.erase(waiting.begin());
     ++progress.dropped;
@@ -53,18 +54,21 @@ void drop_excess(WebhookProgress& progress) {
 
 // Signed as the Standard Webhooks specification has it. Returns why it was not accepted, or nothing.
 Task<std::string> post_event(Webhook webhook, WebhookEvent event) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(runtime().wall_time()).time_since_epoch().count();
+  const auto seconds =
+      std::chrono::floor<std::chrono::seconds>(runtime().wall_time()).time_since_epoch().count();
   const Key signature = derive_key(webhook.secret, fmt::format("{}.{}.{}", event.id, seconds, event.body));
   HttpRequest request{.method = "POST", .url = webhook.url, .body = {Bytes(std::move(event.body))}};
-  request.headers = {{"content-type", "application/json"},
-                     {"webhook-id", event.id},
-                     {"webhook-timestamp", std::to_string(seconds)},
-                     {"webhook-signature", "v1," + to_base64(std::string(signature.begin(), signature.end()))}};
+  request.headers = {
+      {"content-type", "application/json"},
+      {"webhook-id", event.id},
+      {"webhook-timestamp", std::to_string(seconds)},
+      {"webhook-signature", "v1," + to_base64(std::string(signature.begin(), signature.end()))}};
   try {
     HttpClient client({.ca = webhook.authority});
     const HttpResponse response = co_await with_timeout(kPostPatience, "the request", client.send(request));
     if (response.outcome != HttpOutcome::kAnswered) co_return response.problem;
-    co_return response.status / 100 == 2 ? "" : fmt::format("it answered with the status {}", response.status);
+    co_return response.status / 100 == 2 ? ""
+                                         : fmt::format("it answered with the status {}", response.status);
   } catch (const Error& error) {
     co_return error.what();
   }
@@ -93,17 +97,21 @@ Task<Done> WebhookService::set(Identity caller, SetWebhookRequest request) {
 
 Task<WebhookNews> WebhookService::show() {
   const Webhook webhook = (co_await load<Webhook>(parts_.kv, std::string(kWebhookKey))).value;
-  const WebhookProgress progress = (co_await load<WebhookProgress>(parts_.kv, std::string(kProgressKey))).value;
+  const WebhookProgress progress =
+      (co_await load<WebhookProgress>(parts_.kv, std::string(kProgressKey))).value;
   if (progress.of != sum_of(webhook)) co_return WebhookNews{webhook.url};
-  co_return WebhookNews{webhook.url, progress.waiting.size(), progress.dropped, progress.delivered, progress.trouble};
+  co_return WebhookNews{webhook.url, progress.waiting.size(), progress.dropped, progress.delivered,
+                        progress.trouble};
 }
 
 Task<Done> WebhookService::test() {
   const auto webhook = co_await load<Webhook>(parts_.kv, std::string(kWebhookKey));
-  if (!webhook.exists()) throw Error(ErrorCode::kNotFound, "there is no webhook: `varve webhook set` adds one");
+  if (!webhook.exists())
+    throw Error(ErrorCode::kNotFound, "there is no webhook: `varve webhook set` adds one");
   const WebhookEvent event = make_event("test", {{"text", "This is a test of Varve's webhook."}});
   const std::string trouble = co_await post_event(webhook.value, event);
-  if (!trouble.empty()) throw Error(ErrorCode::kFailed, "{} could not call the webhook: {}", parts_.self, trouble);
+  if (!trouble.empty())
+    throw Error(ErrorCode::kFailed, "{} could not call the webhook: {}", parts_.self, trouble);
   co_return Done{};
 }
 

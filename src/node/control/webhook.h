@@ -1,7 +1,7 @@
 // Tells the cluster's webhook of each change in what needs attention: in order, and at least once.
 //
-// The first node by name that answers is the sender. It needs etcd only to hand its progress on, so an outage of
-// etcd is told too.
+// The first node by name that answers is the sender. It needs etcd only to hand its progress on, so an outage
+// of etcd is told too.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -24,8 +24,8 @@ struct WebhookEvent {
 
 // What its sender has done, so that another node can go on from there.
 struct WebhookProgress {
-  uint64_t of = 0;     // A checksum of the Webhook. Another one begins anew.
-  uint64_t saves = 0;  // Of two, the one with more is taken for the newer.
+  uint64_t of = 0;                          // A checksum of the Webhook. Another one begins anew.
+  uint64_t saves = 0;                       // Of two, the one with more is taken for the newer.
   std::map<std::string, std::string> told;  // By cause: its entry of `attention`, in JSON.
   std::vector<WebhookEvent> waiting;        // Oldest first.
   uint64_t dropped = 0;

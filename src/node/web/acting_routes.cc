@@ -9,6 +9,7 @@
 #include "node/control/client.h"
 #include "node/control/job_json.h"
 #include "node/web/routes.h"
+#include "protocol/invitation_messages.h"
 
 namespace varve {
 namespace {
@@ -267,6 +268,21 @@ Task<WebResponse> cancel_job(ApiCall& call) {
   co_return acting.reply(202, describe(co_await acting.cluster().call_any(request, kWebPatience)));
 }
 
+Task<WebResponse> invite_host(ApiCall& call) {
+  Acting acting(call);
+  InviteRequest request{call.body["host"], call.body.value("groups", std::vector<std::string>())};
+  // Left out, it means all that the caller may manage. A script's empty list must not come to that.
+  if (call.body.contains("groups") && request.groups.empty())
+    throw Error(ErrorCode::kUsage, "`groups` is empty: name some, or leave it out for all");
+  if (call.body.contains("valid")) request.lifetime = parse_duration(call.body.value("valid", ""));
+  const auto [listed, token] = co_await acting.cluster().call_any(request, kWebPatience);
+  co_return acting.reply(201, {{"token", token},
+                               {"id", listed.id},
+                               {"name", request.host},
+                               {"groups", listed.holder.is_limited() ? json(listed.holder.groups) : json()},
+                               {"expires", format_time(listed.expires)}});
+}
+
 }  // namespace
 
 std::vector<ApiRoute> acting_routes() {
@@ -384,6 +400,17 @@ std::vector<ApiRoute> acting_routes() {
        .status = 202,
        .reply = "Job",
        .handle = cancel_job},
+      {.method = "POST",
+       .path = "/api/v1/invitations",
+       .name = "inviteHost",
+       .summary = "Make a token with which one host can join, once",
+       .access = kToken,
+       .body = {{"host", "string", "The host's name", true},
+                {"groups", "string[]", "Patterns such as dev-*. If left out, all that the caller may manage"},
+                {"valid", "string", "How long the token can be used. If left out, 1h"}},
+       .status = 201,
+       .reply = "Invitation",
+       .handle = invite_host},
   };
 }
 

@@ -58,6 +58,12 @@ constexpr std::string_view kSchemas = R"({
     "time": {"type": "string", "format": "date-time"},
     "pinned": {"type": "boolean"},
     "scheduled": {"type": "boolean"}}},
+  "Invitation": {"type": "object", "required": ["token", "id", "name", "groups", "expires"], "properties": {
+    "token": {"type": "string", "description": "For `varve join`. It is shown only now"},
+    "id": {"type": "string"},
+    "name": {"type": "string"},
+    "groups": {"type": ["array", "null"], "items": {"type": "string"}, "description": "Null for all"},
+    "expires": {"type": "string", "format": "date-time"}}},
   "Job": {"type": "object", "required": ["id", "operation", "group", "state", "progress"], "properties": {
     "id": {"type": "string"},
     "operation": {"enum": ["rollback", "shrink"]},

@@ -51,7 +51,7 @@ struct ApiRoute {
   std::vector<ApiField> body;
   bool takes_key = false;  // An Idempotency-Key.
   unsigned status = 200;
-  std::string_view reply = "object";  // A type as in ApiField, with [] for a list; or a media type.
+  std::string_view reply = "object";  // A type as in ApiField, or a media type.
   Task<WebResponse> (*handle)(ApiCall&) = nullptr;
 };
 

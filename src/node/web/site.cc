@@ -104,6 +104,14 @@ const ApiField& find_field(const std::vector<ApiField>& fields, const std::strin
   throw Error(ErrorCode::kUsage, "{:?} does not belong in the {}{}", name, place, suggestion(name, known));
 }
 
+bool has_type(const json& value, std::string_view type) {
+  if (!type.ends_with("[]"))
+    return std::isupper(type.front()) != 0 ? value.is_object() : value.type_name() == type;
+  type.remove_suffix(2);
+  return value.is_array() &&
+         std::all_of(value.begin(), value.end(), [&](const json& item) { return has_type(item, type); });
+}
+
 json read_body(const ApiRoute& route, const std::string& text) {
   constexpr int kDeepest = 4;
   const auto limit_depth = [](int depth, json::parse_event_t, const json&) {
@@ -113,9 +121,8 @@ json read_body(const ApiRoute& route, const std::string& text) {
   json body = text.empty() ? json::object() : json::parse(text, limit_depth, false);
   if (!body.is_object()) throw Error(ErrorCode::kUsage, "the body must be an object in JSON");
   for (const auto& [name, value] : body.items()) {
-    std::string_view type = find_field(route.body, name, "body").type;
-    if (std::isupper(type.front()) != 0) type = "object";
-    if (value.type_name() != type) throw Error(ErrorCode::kUsage, "{} must be of the type {}", name, type);
+    const std::string_view type = find_field(route.body, name, "body").type;
+    if (!has_type(value, type)) throw Error(ErrorCode::kUsage, "{} must be of the type {}", name, type);
   }
   for (const ApiField& field : route.body) {
     if (field.is_required && !body.contains(field.name))

@@ -12,7 +12,8 @@ using testing::IsEmpty;
 ClusterReport with_attacked(const std::vector<std::string>& groups) {
   ClusterReport report{.etcd_answered = true};
   for (const std::string& name : groups)
-    report.groups.push_back({.group = {.name = name}, .log = LogStatus{}, .symptoms = {{Cause::kEncryption, name}}});
+    report.groups.push_back(
+        {.group = {.name = name}, .log = LogStatus{}, .symptoms = {{Cause::kEncryption, name}}});
   return report;
 }
 
@@ -20,7 +21,8 @@ struct Receiver {
   std::vector<std::string> hear(const ClusterReport& report) {
     std::vector<std::string> changes;
     const nlohmann::json news = note_changes(told, report).value_or(nlohmann::json::object());
-    for (const auto& change : news.value("changes", nlohmann::json::array())) changes.push_back(change["change"]);
+    for (const auto& change : news.value("changes", nlohmann::json::array()))
+      changes.push_back(change["change"]);
     return changes;
   }
 
