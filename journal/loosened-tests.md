@@ -835,3 +835,8 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 | Change | Why | Checked |
 | --- | --- | --- |
 | `test_the_fixtures_hold_every_kind_of_key_and_file` excuses the keys under `jobs/` and `webhook/` | They are new, so no fixture has them. The next release's should hold an ended job and a webhook | Not yet checked |
+
+## A clock that stands still
+
+`Auditor::check_outages()` lets times be unconfirmed only while some clock was wrong. It counted a machine that stands still as wrong only from when it runs again, so seeds 190 and 1404 of a21e946d failed with "every clock was right" for labels from inside the standstill.
+It now also takes the standstills of that group's leaders, as the check of refused times always has. **This accepts more than before.** A model reader rejected a first form, which covered every group, and proposed this one.

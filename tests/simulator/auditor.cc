@@ -417,7 +417,11 @@ void Auditor::check_outages() const {
   for (const Outage& times : unconfirmed_times(final_)) {
     const Window lost{times.from, times.to.value_or(Timestamp::max())};
     const bool is_a_late_write = lost.to == lost.from + 2ns && is_inside(final_.unproven, lost.from);
-    require(is_a_late_write || estate_.plan.wild_clocks ||
+    // A clock is wrong from the instant at which it stands still, and its labels lie before it runs again.
+    const auto stood = estate_.excuses.standstills.find(group_.name);
+    const bool has_stood_still =
+        stood != estate_.excuses.standstills.end() && !intersect(stood->second, {lost}).empty();
+    require(is_a_late_write || estate_.plan.wild_clocks || has_stood_still ||
                 !intersect(estate_.excuses.wrong_clocks, {lost}).empty(),
             "{} calls the times {} unconfirmed, though every clock was right", group_.name, describe({lost}));
   }

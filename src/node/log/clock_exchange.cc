@@ -75,10 +75,16 @@ void ClusterClock::hear_echo(uint64_t life, Duration date) {
 
 // It leaves `peers_` to the rounds, which must see a gain for themselves.
 Task<> ClusterClock::ask_witness(RpcClient& rpc, NodeName node, Peer known) {
-  const ClockSample clock = (co_await read_clock(rpc, std::move(node), kWitnessPatience)).clock;
+  const Instant asked = now();
+  const ClockSample clock = (co_await read_clock(rpc, node, kWitnessPatience)).clock;
   const Duration gain = offset_of(Timestamp(clock.steady_time), now()) - (known.offset - known.over_steady);
-  if (clock.run.life != known.life || gain <= kTimeTolerance + known.round_trip) co_return;
-  note_standstill(known.read_at - known.round_trip);
+  if (clock.run.life != known.life) co_return;
+  Instant& even_at = exchanges_[node].even_at;
+  if (gain <= kTimeTolerance + known.round_trip) {
+    even_at = asked;
+    co_return;
+  }
+  note_standstill(std::max(known.read_at - known.round_trip, even_at));
   raise_alarm();
 }
 

@@ -319,7 +319,8 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
     const bool has_parted = abs(moved) > kTimeTolerance + unknown;
     has_parted_ |= has_parted;
     if (has_parted) upset_at_ = now();
-    if (moved > kTimeTolerance + peer.round_trip + read.round_trip) standstill_ = {confirmed_, now()};
+    if (moved > kTimeTolerance + peer.round_trip + read.round_trip)
+      note_standstill(std::max(now() - (time() - confirmed_), exchanges_[node].even_at));
     read.follow(peer);
     read.keeps_pace = peer.keeps_pace && !has_parted && node != self_;
   }

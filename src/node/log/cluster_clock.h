@@ -147,6 +147,7 @@ class ClusterClock {
     Duration checked{};  // These two are for the next ClockRequest.
     uint64_t reports_tag = 0;
     Instant looked_at = Instant::min();  // By ask_witnesses().
+    Instant even_at = Instant::min();    // The same, if that node's clock had not gained.
     uint64_t unanswered = 0;             // Readings in a row.
   };
 

@@ -585,6 +585,26 @@ TEST(GoneBack, AReaderIsToldOfAStandstillThatOnlyAnotherNodeShows) {
   });
 }
 
+TEST(GoneBack, AStandstillCastsNoDoubtOnAMomentThatWasReadBeforeIt) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await sleep_for(cluster.world.between(3s, 4s));
+    co_await host.write();
+    host.attachment.reset();
+    const LogStatusRequest read{.to_read = true};
+    co_await sleep_for(50ms);
+    const Timestamp moment = (co_await cluster.status()).state.time;
+    co_await sleep_for(1ms);
+    EXPECT_TRUE(is_exact((co_await cluster.admin.call_leader("g", read, 5s)).state, moment));
+    co_await pause_together(cluster, (co_await cluster.status()).copies, 100ms, true, 0s);
+    const GroupState after = (co_await cluster.admin.call_leader("g", read, 5s)).state;
+    EXPECT_FALSE(is_exact(after, after.time));
+    EXPECT_TRUE(is_exact(after, moment));
+  });
+}
+
 // The host is dead. The copies stall for too short a time to show, and their clocks run on. `witness` gets a
 // message that one of them sent meanwhile, as it would have before they went back.
 void go_back_briefly(const std::function<Task<>(LogCluster&, NodeName witness, NodeName, ClockSample)>& tell,
