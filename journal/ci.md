@@ -161,3 +161,19 @@ Now each worker has a session, and so has each share and benchmark. Ctrl-C still
 | A profile of a share of the promise check, under the sanitizers | Flat. The kernel has 30%, the sanitizer's allocator about 15%, and no function of ours 1% |
 
 Without the sanitizers all unit tests take about 40 CPU minutes, and the longest 81 s.
+
+### The runs
+
+All on the `dev` build, at a load of 60 to 230. None is a whole `.ci/run`.
+
+| Commit | Run | Failures, and their causes |
+| --- | --- | --- |
+| `d66f265f` | Share 2 under the sanitizers, for its profile. Stopped by hand after 10 minutes | |
+| `e1e21568` | Unit tests | None |
+| `843dc600` | About 460 system tests, stopped for a newer commit | None |
+| `843dc600` | Seeds from 1, stopped likewise | Seed 828 [stored a version twice](bugs/stale-job-stores-a-version-twice.md), to judge by its trace |
+| `a21e946d` | The four shares, in 520 to 1,007 s | None |
+| `a21e946d` | 310 system tests, of the files not yet run | The test of memory, with 139 MB. Still not traced |
+| `a21e946d` | 2,000 seeds | Five: 190, 634, 1082, 1404 and 1663. The third and the last gave a wrong moment |
+| `a21e946d` | Unit tests but for `base` and the clients | Two, which had held only by where logs and jobs were placed. A test's host never vouched. And the status named the upkeep node's trouble only if the collecting node had run a job itself |
+| `ef9e8fc8` | 259 system tests and 38 of the benchmarks' tests, stopped for a whole run | None |
