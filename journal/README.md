@@ -418,6 +418,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [any-host-can-deny-other-groups-restores](bugs/any-host-can-deny-other-groups-restores.md) | [Fixed in part](../docs/known-issues.md#access) |
+| [two-invitations-share-a-name](bugs/two-invitations-share-a-name.md) | Fixed in part |
 | [etcd-member-without-its-companion-admits-the-revoked](bugs/etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [failing-listings-stop-revocations](bugs/failing-listings-stop-revocations.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [one-lost-object-forgets-every-revocation](bugs/one-lost-object-forgets-every-revocation.md) | [Fixed in part](../docs/known-issues.md#access) |

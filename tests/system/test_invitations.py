@@ -107,6 +107,19 @@ def test_an_invitation_has_no_more_than_its_maker_and_takes_nobodys_name(lab):
     lab.varve("invite", "h", config=enrol(lab, "operator", "olga"), expect=1)
 
 
+def test_a_limited_invitation_does_not_share_a_name_with_another_groups_host(lab):
+    limited = enrol(lab, "admin", "dev-lead", "--groups", "dev-*")
+    invite(lab, "promised", "--groups", "base")
+    wait_until(lambda: lab.varve("invite", "promised", config=limited, expect=None).returncode, "a refusal")
+
+    earlier = invite(lab, "wanted", config=limited)
+    assert is_admitted(lab, join(lab, invite(lab, "wanted", "--groups", "base"))[0])
+    assert "does not manage" in join(lab, earlier, expect=1)[1].stderr
+
+    for _ in range(2):
+        assert is_admitted(lab, join(lab, invite(lab, "rebuilt", config=limited))[0])
+
+
 def test_a_token_believes_only_its_own_clusters_nodes(lab, make_lab):
     other = make_lab(nodes=2)
     addresses = ",".join(tomllib.loads(other.admin_config.read_text())["cluster"]["nodes"])

@@ -41,7 +41,10 @@ Invitations::Invitations(Parts parts, RpcServer& server) : parts_(std::move(part
 // A name has its volumes, and is revoked as a whole.
 void Invitations::require_free_name(const Identity& caller, const std::string& host) const {
   const auto is_anothers = [&](const Credential& each) {
-    return each.holder.name == host && each.kind == CredentialKind::kCertificate && !each.revoked &&
+    const bool is_open = each.kind == CredentialKind::kInvitation && each.joined_key.empty() &&
+                         each.expires > parts_.cluster_time() && parts_.credentials.has_live_maker(each);
+    return each.holder.name == host && (each.kind == CredentialKind::kCertificate || is_open) &&
+           !each.revoked &&
            (each.holder.role != Role::kHost ||
             !has_right_throughout(caller, Right::kManage, each.holder.groups));
   };
@@ -122,6 +125,9 @@ Task<> Invitations::require_usable(Credential invitation, std::string key) {
   co_await parts_.credentials.known().refresh(invitation.holder.serial);
   if (!parts_.credentials.has_live_maker(invitation))
     throw refusal("has ended with the certificate of " + invitation.inviter);
+  // The name may have been given to another since.
+  if (const Credential* inviter = parts_.credentials.known().find(invitation.holder.serial))
+    require_free_name(inviter->holder, invitation.holder.name);
 }
 
 Invitations::Signed Invitations::sign(const Identity& host, const std::string& public_key) const {
