@@ -14,7 +14,7 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kPrefix = "varve_join_";
+constexpr std::string_view kTokenBegins = "varve_join_";
 constexpr size_t kLongestText = 8 * kKiB;
 constexpr size_t kSumDigits = 8;
 
@@ -84,15 +84,15 @@ std::string format_invitation(const Invitation& invitation) {
   const std::string text =
       to_base64url(encode(Packed{invitation.host, invitation.nodes, der_of_key(invitation.authority_key),
                                  Bytes::copy_of(invitation.secret)}));
-  return fmt::format("{}{}{}", kPrefix, text, sum_of(text));
+  return fmt::format("{}{}{}", kTokenBegins, text, sum_of(text));
 }
 
 Invitation parse_invitation(std::string_view text) {
   const std::string word = boost::trim_copy(std::string(text.substr(0, kLongestText)));
-  if (!word.starts_with(kPrefix))
+  if (!word.starts_with(kTokenBegins))
     throw Error(ErrorCode::kUsage, "that is not an invitation: `varve invite` prints one, and it begins {}",
-                kPrefix);
-  const std::string_view rest = std::string_view(word).substr(kPrefix.size());
+                kTokenBegins);
+  const std::string_view rest = std::string_view(word).substr(kTokenBegins.size());
   const std::string_view body = rest.substr(0, rest.size() - std::min(rest.size(), kSumDigits));
   if (rest.substr(body.size()) != sum_of(body))
     throw Error(ErrorCode::kUsage, "that invitation is cut short or mistyped: copy all of it, as one word");

@@ -312,6 +312,17 @@ def test_a_developer_clones_a_group_that_they_cannot_change(lab):
     assert result.returncode != 0 and "is limited to dev-*" in result.stderr
 
 
+def test_a_live_volume_is_not_moved_to_a_host_of_other_groups(lab):
+    enrol(lab, "host", "hr2", OUTSIDE)
+    for config in (lab.admin_config, lab.configs["admin"]):
+        hidden, absent = (
+            lab.varve("volume", "move", f"{INSIDE}/data", host, "--yes", config=config, expect=1).stderr
+            for host in ("hr2", "nobody")
+        )
+        assert hidden.replace("hr2", "nobody") == absent
+    assert lab.group(INSIDE)["state"] == "protected"
+
+
 def test_a_renewal_keeps_the_limits(lab):
     config = enrol(lab, "operator", "rene", "dev-*:read")
     renewed = lab.json("credentials", "renew", config, config=lab.root / "cluster.toml")

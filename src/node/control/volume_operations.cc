@@ -5,6 +5,7 @@
 #include "history/lasting.h"
 #include "history/pack_order.h"
 #include "history/point.h"
+#include "node/access/rights.h"
 #include "node/control/context.h"
 #include "node/control/job_board.h"
 #include "protocol/orders.h"
@@ -144,17 +145,20 @@ std::string warning_of_withholding(const ReassignVolume& op, const VolumeState& 
       volume.awaited_host(), op.group, op.volume, format_time(volume.settled_until(Timestamp::max())));
 }
 
-// A mistyped name would stop the volume, with no host to take it over.
-Task<> require_enrolled(ClusterClient& cluster, std::string host) {
+// A mistyped name would stop the volume, with no host to take it over. So would a host of other groups, and
+// the caller may not learn that there is one.
+Task<> require_enrolled(ClusterClient& cluster, std::string host, std::string group) {
   for (const Credential& credential : co_await cluster.call_any(ListCredentialsRequest{}, kStepPatience)) {
     if (credential.kind == CredentialKind::kCertificate && credential.holder.role == Role::kHost &&
-        credential.holder.name == host && !credential.revoked)
+        credential.holder.name == host && !credential.revoked &&
+        has_right(credential.holder, Right::kProtect, group))
       co_return;
   }
-  throw Error(ErrorCode::kNotFound,
-              "nothing was changed: no host {0} is enrolled. `varve credentials list` shows the hosts, and "
-              "`varve enrol host {0}` adds one",
-              host);
+  throw Error(
+      ErrorCode::kNotFound,
+      "nothing was changed: no host {0} is enrolled for {1}. `varve credentials list` shows the hosts, and "
+      "`varve invite {0} --groups {1}` adds one",
+      host, group);
 }
 
 }  // namespace
@@ -220,7 +224,7 @@ Task<Plan<ReassignVolume>> plan(Context& context, ReassignVolume op) {
   const auto [volume, is_running] = co_await find_splitter(context.cluster, op);
   const std::string name = op.group + "/" + op.volume;
   const bool leaves = op.host != volume.host;
-  if (op.host && leaves && is_running) co_await require_enrolled(context.node.own, *op.host);
+  if (op.host && leaves && is_running) co_await require_enrolled(context.node.own, *op.host, op.group);
   if (leaves && volume.is_awaited() && !is_running)
     context.warnings.push_back(warning_of_withholding(op, volume));
   if (!op.host && volume.is_filling)
