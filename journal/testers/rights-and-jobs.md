@@ -1,6 +1,6 @@
 # Rights, invitations and jobs
 
-A model tester used the commands and `curl` on a lab of three nodes, at 490c33ed.
+A model tester used the commands and `curl` on a lab of three nodes, at 490c33ed, and for three trials at 55c4e840.
 
 ## What it found
 
@@ -16,6 +16,9 @@ A model tester used the commands and `curl` on a lab of three nodes, at 490c33ed
 | Trial | Result |
 | --- | --- |
 | The job's node killed at its start, in the check of the undo, and while rolling back; or paused at the last two. The request repeated on another node each time | One job, exact volumes, one pinned bookmark that restores the state before, and later writes kept |
+| The command killed during its job | The job succeeded, and the volume was exact |
+| A deletion's `confirm`, used for another group, and for a later group of that name | Refused |
+| 400 hosts invited and joined, four at a time, on a loaded machine | 29 s |
 | Six requests with one key, on three nodes at once | One job |
 | A repeated deletion, after the bookmark was made again | The new one stayed |
 | Deleting the group by command and by the API during a rollback, and cancelling it once begun | Refused |
@@ -26,4 +29,4 @@ A model tester used the commands and `curl` on a lab of three nodes, at 490c33ed
 
 ## Not tried
 
-400 joins in a minute, a host's renewal, killing the command itself, shrinks, confirmations with 428, the webhook, the console, and outages of etcd.
+A host's renewal, shrinks, the webhook, the console, and outages of etcd.
