@@ -26,6 +26,12 @@ uint64_t content_bytes(std::span<const Record> records) {
   return bytes;
 }
 
+bool holds_session(const GroupState& state, const std::string& host, const WritesFrame& frame) {
+  const auto found = state.volumes.find(frame.volume);
+  return found != state.volumes.end() && found->second.host == host && frame.session != Session{} &&
+         found->second.session == frame.session;
+}
+
 void send(const ReturnPath& back, WriteReply reply, ClusterClock& clock) {
   reply.clock = clock.sample();
   back.answer(reply);
@@ -63,7 +69,9 @@ const VolumeState& WriteAdmission::session_of(const std::string& host, const Wri
 
 void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<Record> records) {
   const auto& head = std::get<WritesFrame>(frame.body);
-  context_.clock.hear_echo(head.heard.run.life, head.heard.steady_time);
+  // It comes before the verdict, since a log that has gone back may lack what the host has had acknowledged.
+  if (holds_session(leader_->head(), link.peer().name, head))
+    context_.clock.hear_echo(head.heard.run.life, head.heard.steady_time);
   WriteId last_write;
   try {
     last_write = session_of(link.peer().name, head).last_write;

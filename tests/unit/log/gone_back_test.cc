@@ -121,7 +121,7 @@ struct GoneBack {
   }
 
   template <class Key>
-  Task<> expect_unseen_in_log(Key Record::* key) {
+  Task<> expect_unseen_in_log(Key Record::*key) {
     std::vector<Record> log = co_await cluster.read_all();
     for (const Record& record : unseen) {
       const auto found = std::ranges::find_if(
@@ -608,7 +608,8 @@ TEST(GoneBack, AStandstillCastsNoDoubtOnAMomentThatWasReadBeforeIt) {
 // The host is dead. The copies stall for too short a time to show, and their clocks run on. `witness` gets a
 // message that one of them sent meanwhile, as it would have before they went back.
 void go_back_briefly(const std::function<Task<>(LogCluster&, NodeName witness, NodeName, ClockSample)>& tell,
-                     const std::function<Task<GroupState>(LogCluster&, NodeName witness)>& look) {
+                     const std::function<Task<GroupState>(LogCluster&, NodeName witness)>& look,
+                     bool is_believed = true) {
   for (const bool has_gone_back : {false, true}) {
     simulate([&](LogCluster& cluster) -> Task<> {
       co_await cluster.begin(5);
@@ -627,7 +628,7 @@ void go_back_briefly(const std::function<Task<>(LogCluster&, NodeName witness, N
         co_await tell(cluster, "n5", "n1", sent);
       });
       const GroupState state = co_await look(cluster, "n5");
-      EXPECT_EQ(is_exact(state, state.time), !has_gone_back);
+      EXPECT_EQ(is_exact(state, state.time), !has_gone_back || !is_believed);
       EXPECT_TRUE(is_exact(state, last.time));
     });
   }
@@ -655,17 +656,35 @@ TEST(GoneBack, OrBeforeTheLogMovesToOtherNodes) {
   });
 }
 
-TEST(GoneBack, AndSoDoesAnotherGroupsHost) {
-  const auto write_as_host = [](LogCluster& cluster, NodeName, NodeName leader, ClockSample sent) -> Task<> {
+// The host "second" attaches a volume of another group. `sender` sends a frame of it, once `change` has had
+// it.
+auto write_as(const std::string& sender, void (*change)(WritesFrame&)) {
+  return [=](LogCluster& cluster, NodeName, NodeName leader, ClockSample sent) -> Task<> {
     co_await sleep_for(200ms);  // Until the leader runs again.
     co_await cluster.add_group("other");
     MoveLogRequest move{.copies = {leader, "n3"}};
     co_await cluster.admin.call_leader("other", move, 5s);
-    TestHost other(cluster, "second", "other");
-    const WritesFrame frame{.group = (co_await cluster.status("other")).group.id, .heard = sent};
-    co_await failure_of(exchange_frame(other.client.paths(), leader + ":1", frame, {}, 1s));
+    co_await TestHost(cluster, "second", "other").attach();
+    const LogStatus log = co_await cluster.status("other");
+    const auto& [id, volume] = *log.state.volumes.begin();
+    WritesFrame frame{.group = log.group.id, .volume = id, .session = volume.session, .heard = sent};
+    change(frame);
+    TestHost host(cluster, sender, "other");
+    co_await failure_of(exchange_frame(host.client.paths(), leader + ":1", frame, {}, 1s));
   };
-  go_back_briefly(write_as_host, read_state);
+}
+
+TEST(GoneBack, AndSoDoesAnotherGroupsHost) {
+  go_back_briefly(write_as("second", [](WritesFrame&) {}), read_state);
+  go_back_briefly(write_as("second", [](WritesFrame& frame) { frame.acknowledged = WriteId{99}; }),
+                  read_state);
+}
+
+TEST(GoneBack, ButNoHostThatLacksTheSessionWhichItNames) {
+  go_back_briefly(write_as("third", [](WritesFrame&) {}), read_state, false);
+  go_back_briefly(write_as("second", [](WritesFrame& frame) { frame.session = Session{1}; }), read_state,
+                  false);
+  go_back_briefly(write_as("second", [](WritesFrame& frame) { frame.volume = {}; }), read_state, false);
 }
 
 // Only the copies know that they have stood still.
