@@ -53,7 +53,7 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
       throw Error(ErrorCode::kFailed, "no running host of {0} has a [hooks.{0}] section in its config",
                   group);
     }
-    log = co_await ask(LogStatusRequest{.to_read = true});
+    log = co_await ask(LogStatusRequest{});
     if (volumes_to_freeze(group, log.state) != volumes)
       throw Error(ErrorCode::kFailed, "the volumes of {} changed while its hosts froze: try again", group);
     request.time = log.state.time;
@@ -61,8 +61,18 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
   } catch (const Error&) {
     frozen.failure = std::current_exception();
   }
+  // To have the moment noted may take a wait for etcd or the store, which no frozen host must share.
+  Scope noting;
+  noting.spawn([&]() -> Task<> {
+    try {
+      if (!frozen.failure) co_await ask(LogStatusRequest{.to_read = true});
+    } catch (const Error&) {
+      frozen.failure = std::current_exception();
+    }
+  });
   const Round thawed =
       co_await order_all(cluster, group, volumes, {.kind = OrderKind::kThaw, .token = token});
+  co_await noting.join();
   frozen.rethrow();
   thawed.rethrow();
   co_return co_await ask(request);

@@ -229,6 +229,33 @@ TEST_F(Freeze, AScheduleMakesOneBookmarkInEachPeriodThroughAFailover) {
   });
 }
 
+TEST_F(Freeze, NoHostStaysFrozenWhileANewLeaderWaitsForTheStore) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    Instant frozen_at;
+    Instant thawed_at;
+    on_freeze_ = [&]() -> Task<> {
+      frozen_at = now();
+      co_return;
+    };
+    on_thaw_ = [&]() -> Task<> {
+      thawed_at = now();
+      co_return;
+    };
+    co_await protect(host);
+    estate.store.faults().down = true;
+    co_await host.scribble(5);
+    const LogStatus log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s);
+    estate.machines.at(log.leader).node.reset();
+    co_await host.scribble(5);
+    const Bookmark made = co_await create_frozen_bookmark(estate.admin, "g", {.name = "b"});
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+    EXPECT_LT(thawed_at - frozen_at, 400ms);
+    estate.store.faults().down = false;
+    EXPECT_TRUE(co_await estate.restore(made.time) == host.primary->content());
+  });
+}
+
 TEST_F(Freeze, AFreezeThatHangsIsThawedAndLeavesNoBookmark) {
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
