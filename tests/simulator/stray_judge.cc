@@ -66,6 +66,7 @@ Task<> judge_group(Estate& estate, GroupInfo group, Writes saved) {
   Source source(archive, group.name);
   co_await strike_out_shipped(archive.bucket, *co_await source.catalogue(), saved);
   const size_t unshipped = saved.size();
+  const bool had_wrong_clock = estate.plan.wild_clocks || !estate.excuses.wrong_clocks.empty();
   const Rescued rescued =
       co_await rescue(source, {}, [&](size_t, const std::string&, Record change) -> Task<> {
         const auto found = saved.find({change.position, change.hash});
@@ -74,6 +75,9 @@ Task<> judge_group(Estate& estate, GroupInfo group, Writes saved) {
         require((!write.expanded_checksum || expand_payload(write)) && write.payload == change.payload &&
                     write.offset == change.offset,
                 "{}: a rescue gives other bytes for record {}", group.name, write.position);
+        require(change.time == write.time || (had_wrong_clock && change.time < write.time),
+                "{}: a rescue dates record {} at {}, but it was saved at {}", group.name, write.position,
+                clock_text(change.time), clock_text(write.time));
         saved.erase(found);
       });
   require(rescued.damage.empty(), "{}: a rescue meets damage", group.name);

@@ -46,6 +46,7 @@ def test_everything_but_the_login_page_needs_a_good_token(lab):
     expired = token(lab, "admin", "--valid=1ms")
     for path in ("/metrics", "/api/v1/status", "/api/v1/groups/g/images/v?at=good"):
         assert [get(lab, path, bad)[0] for bad in ("", "guess", expired, revoked["token"])] == [401] * 4
+        assert get(lab, path, Authorization="Bearer ")[0] == 401
     assert get(lab, "/")[0] == 200
 
 

@@ -23,7 +23,6 @@ def scenario():
         host.kill()
         time.sleep(4)
         at = stamp()
-        lab.varve("bookmark", "create", "g", "later")
         lab.varve("wait", "g", "--shipped")
         if os.environ.get("CONTROL"):
             said = lab.varve("restore", f"g@{at}", "--unproven", "--to", lab.dir / "o").stderr
