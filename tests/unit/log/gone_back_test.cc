@@ -121,7 +121,7 @@ struct GoneBack {
   }
 
   template <class Key>
-  Task<> expect_unseen_in_log(Key Record::*key) {
+  Task<> expect_unseen_in_log(Key Record::* key) {
     std::vector<Record> log = co_await cluster.read_all();
     for (const Record& record : unseen) {
       const auto found = std::ranges::find_if(
