@@ -799,7 +799,7 @@ Afterwards two rows of the second checker's self-test still expected a node's ki
 
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| The judge of strays matches a write by its position and hash, and not by its time and hash | A stray may now be dated at its epoch's end. The hash covers the label, and the bytes are still compared | **Looser.** It finds the same writes, but any date now passes. Demand the label, or an earlier date if a clock was wrong |
+| The judge of strays matches a write by its position and hash, and not by its time and hash | A stray may now be dated at its epoch's end. The hash covers the label, and the bytes are still compared | It was looser: any date passed. Mended, and not yet checked: it demands the label, or an earlier date if a clock was wrong in that run |
 | `Restore.GoesOnAfterAPowerCutWhileItsTailIsShipped` ships 390 changes and leaves 20, where it shipped 300 and left 100 | Once the random numbers had shifted, seed 1 spent the time until the cut on the tail. It had reached one piece of a pack, a partly overwritten one, so nothing could be kept. It demands the same, and passes 40 seeds | As strict. A tail is still shipped in between, and nothing promises a saving after so early a cut |
 | `UnloggedStep.IsToldByAHost` replaces `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` | That is fixed. It also demands that the times around stay served | Stricter. It has the same step and outage, a longer one too, and both ends of the stretch |
 
@@ -809,7 +809,7 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 
 | Change | Checked by a model reader |
 | --- | --- |
-| The lab's web client sends no `Authorization` header for an empty token | **Looser.** `test_web.py` tried `Bearer` with nothing after it, and now tries no header. Try both |
+| The lab's web client sends no `Authorization` header for an empty token | It was looser: `test_web.py` no longer tried `Bearer` with nothing after it. Mended, and not yet checked: it tries that, and no header |
 | The lab's kill of a splitter waits up to 5 s for its finisher | As strict. `test_finisher.py` kills without that wait, and has a start that meets a finisher |
 | A simulated node keeps its boot's id through a power cut | As strict: no judge changed. The simulator never has a node discard what it had heard of clocks, which only `UnloggedStep` tests |
 | A quarter of the simulated nodes verify every base, and the lab's clusters sign | As strict. The default runs in fewer seeds, and no excuse was added |
@@ -840,3 +840,10 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 
 `Auditor::check_outages()` lets times be unconfirmed only while some clock was wrong. It counted a machine that stands still as wrong only from when it runs again, so seeds 190 and 1404 of a21e946d failed with "every clock was right" for labels from inside the standstill.
 It now also takes the standstills of that group's leaders, as the check of refused times always has. **This accepts more than before.** A model reader rejected a first form, which covered every group, and proposed this one.
+
+## Set-ups that the product now refuses
+
+| Change | Why | Checked by a model reader |
+| --- | --- | --- |
+| `GoneBack.AndSoDoesAnotherGroupsHost` attaches a volume before its host sends the echo | A host without a session is no longer believed, which a new test demands. The assertions are the same | Not yet checked |
+| `unproven-start-is-neither-marked-nor-audited.py` makes no bookmark before it waits for shipping | That is refused while the only host is silent. Both commands still refuse the moment as unproven, so it is shipped without one. The verdict is the same | Not yet checked |

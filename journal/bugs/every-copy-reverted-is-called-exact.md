@@ -86,4 +86,6 @@ Three things showed only while writing the tests:
 - By reading, a revert spoils the connections to just those nodes that have heard more. So a node that does not answer is asked again on a new connection. No test has that.
 
 The tests are `GoneBack.OneNodeThatHasHeardWhatTheCopiesForgotTellsBeforeAMomentIsRead`, `GoneBack.OrBeforeTheLogMovesToOtherNodes`, `GoneBack.AndSoDoesAnotherGroupsHost` and `GoneBack.ANodeThatTakesOverFromCopiesThatHaveStoodStillDoubtsTheLog`.
-No process can be copied in them, so they give the witness the message that the leader would have sent.
+A model reader found that any host's echo was believed, so a host of other groups could cast doubt on all that a node leads. Now it must hold the session that its frame names (`GoneBack.ButNoHostThatLacksTheSessionWhichItNames`).
+So a host whose attachment the log has forgotten is no witness for other groups.
+No process can be copied in these tests, so they give the witness the message that the leader would have sent.

@@ -32,6 +32,7 @@ Later moments are judged by the hosts' word, as after any recovery. They equal t
 
 Two reads of the store for each epoch that has ended since the last shipment, once. While etcd is down, a reader's look at a log that has changed leaves two small objects, which stay.
 While the store is down, such a look waits 4 s for it, or 0.5 s once the node knows of the outage.
+A model reader found that a frozen bookmark made that look while its hosts were frozen. It now takes its moment first, and makes the look beside the thaw (`Freeze.NoHostStaysFrozenWhileANewLeaderWaitsForTheStore`). A look before the freeze would not do: one that has timed out is made again.
 
 ## Tests
 
