@@ -38,6 +38,10 @@ A paused node could also be refused for a rollback that its successor had long f
 
 Interrupting the command cancels the job. Otherwise Ctrl-C during a long check, which used to stop a rollback, would have let it overwrite the volumes an hour later.
 
+A model tester revoked an operator whose rollback was still being checked, and the job went on to overwrite the volumes. A revocation had closed the command's connection, but a job's are the node's.
+An undecided job now looks each second, and before it decides, whether its user is revoked.
+The same tester paused a splitter after the decision. The job failed as the command used to, and the rollback then ended all the same. Now only the command gives up.
+
 `bookmark create --freeze` stays with its caller. On a node it would go on after its command was killed, and freeze a host whose splitter had just restarted.
 
 Bookmarks that are not pinned leave no audit entry. An hourly script for 400 groups would fill the log's 20,000 entries in two days.

@@ -44,7 +44,7 @@ Task<> show(Invocation& invocation, const std::string& id) {
 }
 
 Task<> wait(Invocation& invocation, const std::string& id) {
-  print(invocation, co_await follow_job(invocation, control::parse_job_id(id)));
+  print(invocation, co_await follow_job(invocation, control::parse_job_id(id), true));
 }
 
 Task<> cancel(Invocation& invocation, const std::string& id) {
@@ -65,7 +65,7 @@ const Registration kJob([](CLI::App& varve) {
     command.add_option("JOB", id, "Its id, from `varve job list`")->required();
   };
   add("show", "Show a job's state and progress", show);
-  add("wait", "Wait for a job, and exit as its command would have", wait);
+  add("wait", "Wait until a job has ended, and exit with its code", wait);
   add("cancel", "Cancel a job that has changed nothing yet", cancel);
 });
 

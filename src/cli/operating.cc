@@ -18,7 +18,7 @@ std::string with_zone(std::string_view point) {
   return time != nullptr ? format_time(*time) : std::string(point);
 }
 
-Task<control::JobRecord> follow_job(Invocation& invocation, uint64_t id) {
+Task<control::JobRecord> follow_job(Invocation& invocation, uint64_t id, bool is_patient) {
   std::optional<Progress> progress;
   std::string step;
   size_t noted = 0;
@@ -29,6 +29,9 @@ Task<control::JobRecord> follow_job(Invocation& invocation, uint64_t id) {
     }
     if (std::exchange(step, job.step) != job.step || !progress) progress.emplace(step);
     if (job.total > 0) progress->update(job.done, job.total);
+    if (is_patient || job.phase != control::JobPhase::kRunning || job.message.empty()) return;
+    throw Error(ErrorCode::kUnavailable, "{}\nIts job goes on: see `varve job wait {}`.", job.message,
+                control::format_job_id(id));
   });
 }
 
@@ -50,7 +53,7 @@ Task<control::JobRecord> start_and_follow(Invocation& invocation, Task<control::
     }
     co_return co_await control::await_end(invocation.cluster(), id, {});
   };
-  co_return co_await race(follow_job(invocation, id), cancel());
+  co_return co_await race(follow_job(invocation, id, false), cancel());
 }
 
 }  // namespace varve::cli

@@ -27,8 +27,9 @@ Task<typename Op::Result> perform(Invocation& invocation, Op op, bool yes) {
   co_return co_await client_of(invocation.cluster()).act(op, basis);
 }
 
-// Shows its progress, and returns it once it has succeeded.
-Task<control::JobRecord> follow_job(Invocation& invocation, uint64_t id);
+// Shows its progress, and returns it once it has succeeded. Unless it `is_patient`, it throws kUnavailable
+// when the job is held up by something that does not answer.
+Task<control::JobRecord> follow_job(Invocation& invocation, uint64_t id, bool is_patient);
 
 // The same for the job that `start` starts. A signal cancels it, unless it has begun to change volumes.
 Task<control::JobRecord> start_and_follow(Invocation& invocation, Task<control::JobRecord> start);

@@ -282,6 +282,15 @@ def test_a_job_outlives_its_caller_and_its_node_and_a_signal_cancels_it(make_lab
     assert lab.json("job", "show", job["id"])["state"] == "cancelled"
     assert lab.primary("g/v").read_bytes() == bad
 
+    lab.varve(
+        "enrol", "operator", "leaver", "--out", lab.dir / "leaver.toml", config=lab.root / "cluster.toml"
+    )
+    leaver = Api(lab, lab.json("token", config=lab.dir / "leaver.toml")["token"])
+    job = leaver("POST", "groups/g/rollback", {"at": "good"}, expect=202)
+    lab.varve("credentials", "revoke", "leaver", "--yes")
+    assert "revocation of leaver" in lab.varve("job", "wait", job["id"], expect=1).stderr
+    assert lab.primary("g/v").read_bytes() == bad
+
     command = lab.start_varve("rollback", "g@good")
     job = wait_until(running, "the job")
     command.kill()

@@ -37,6 +37,7 @@ class CredentialList {
 
   // A person is also shut out once their certificate has expired.
   bool is_shut_out(const Identity& peer) const;
+  bool is_revoked(const Identity& holder) const;
 
   // Whether the host has had certificates, and all are revoked.
   bool is_host_revoked(const std::string& host) const;
@@ -67,7 +68,6 @@ class CredentialList {
   Task<> hear_from_peers();
   Task<> hear_from_bucket();
   bool is_revoked(const Credential& listed) const;
-  bool is_revoked(const Identity& holder) const;
   Task<> record_certificate(RecordCertificateRequest request, bool is_own);
   Task<> record(Credential credential);
   Task<Credential> record_token(Identity caller, RecordTokenRequest request);

@@ -30,7 +30,7 @@ Task<> clean_up_job(Context& context, JobRecord job, uint32_t attempt) {
 ControlService::ControlService(const Parts& parts, RpcServer& server)
     : delegates_(parts.cluster),
       workplace_{parts.cluster, parts.bucket, parts.scratch, parts.audit, jobs_},
-      jobs_({parts.self, parts.kv, parts.audit, parts.cluster_time,
+      jobs_({parts.self, parts.kv, parts.audit, parts.cluster_time, parts.is_revoked,
              [this](RunningJob& job) {
                return on_behalf_of(job.record().who,
                                    [&job](Context& context) { return run_job(context, job); });

@@ -17,6 +17,7 @@ class ControlService {
     ScratchPlace scratch;
     AuditLog& audit;
     std::function<Timestamp()> cluster_time;
+    RunningJob::IsRevoked is_revoked;
   };
 
   ControlService(const Parts& parts, RpcServer& server);

@@ -124,7 +124,8 @@ Task<std::vector<JobRecord>> JobBoard::list(Identity caller) {
 
 void JobBoard::launch(Versioned<JobRecord> stored, Duration unattended_for) {
   const uint64_t id = stored.value.id;
-  own_[id] = std::make_shared<RunningJob>(parts_.kv, std::move(stored), parts_.cluster_time);
+  own_[id] =
+      std::make_shared<RunningJob>(parts_.kv, std::move(stored), parts_.cluster_time, parts_.is_revoked);
   tasks_.spawn(run(own_[id], unattended_for));
 }
 

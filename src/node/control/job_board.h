@@ -14,6 +14,7 @@ class JobBoard {
     Kv& kv;
     AuditLog& audit;
     std::function<Timestamp()> cluster_time;
+    RunningJob::IsRevoked is_revoked;
 
     // From the start, or from where the record says that another node got to.
     std::function<Task<>(RunningJob&)> work;

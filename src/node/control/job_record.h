@@ -72,7 +72,7 @@ struct JobRecord {
   uint64_t total = 0;
   std::vector<std::string> notes;  // For its user. They are only added to.
   ErrorCode error = ErrorCode::kFailed;
-  std::string message;  // Of the error.
+  std::string message;  // Of the error. While it runs: what has held it up since its decision.
 };
 
 }  // namespace varve::control

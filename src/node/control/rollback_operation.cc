@@ -119,6 +119,22 @@ Task<> finish_decided(Context& context, RunningJob& job, const GroupState& live)
       co_await begin_rollback(context.cluster, record.group, rollback.volumes, begin, options);
 }
 
+Task<> try_to_finish(Context& context, RunningJob& job) {
+  const JobRecord& record = job.record();
+  const RollbackJob& rollback = *record.rollback;
+  const LogStatus log = co_await require_same_group(context, record.group, rollback.basis.group);
+  if (record.is_decided) co_return co_await finish_decided(context, job, log.state);
+  if (log.state.last_rollback != rollback.basis.follows) {
+    throw Error(ErrorCode::kFailed,
+                "nothing was changed: another rollback of {} has begun since it was planned", record.group);
+  }
+  const Reading how{.accepts_unproven = rollback.accepts_unproven, .is_patient = true};
+  co_await with_history(context, record.group, how, [&](Source& source) -> Task<> {
+    const std::unique_ptr<Moment> moment = co_await open_moment(source, Resolved{rollback.basis.time});
+    co_await roll_back_to(context, job, *moment);
+  });
+}
+
 Task<> give_back(Context& context, const JobRecord& job, uint64_t token) {
   const LogStatus log = co_await require_same_group(context, job.group, job.rollback->basis.group);
   std::vector<std::string> volumes;
@@ -195,20 +211,19 @@ Task<Done> act(Context& context, HoldMoment op, Timestamp time) {
   co_return Done{};
 }
 
+// The splitters finish a decided rollback whenever they can, so their silence is no failure.
 Task<> run_rollback(Context& context, RunningJob& job) {
-  const JobRecord& record = job.record();
-  const RollbackJob& rollback = *record.rollback;
-  const LogStatus log = co_await require_same_group(context, record.group, rollback.basis.group);
-  if (record.is_decided) co_return co_await finish_decided(context, job, log.state);
-  if (log.state.last_rollback != rollback.basis.follows) {
-    throw Error(ErrorCode::kFailed,
-                "nothing was changed: another rollback of {} has begun since it was planned", record.group);
+  JobRecord& record = job.record();
+  for (;; co_await sleep_for(1s)) {
+    try {
+      co_await try_to_finish(context, job);
+      co_return record.message.clear();
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable || !record.is_decided) throw;
+      record.message = error.what();
+      job.show("Waiting for a splitter or the leader of " + record.group, record.done, record.total);
+    }
   }
-  const Reading how{.accepts_unproven = rollback.accepts_unproven, .is_patient = true};
-  co_await with_history(context, record.group, how, [&](Source& source) -> Task<> {
-    const std::unique_ptr<Moment> moment = co_await open_moment(source, Resolved{rollback.basis.time});
-    co_await roll_back_to(context, job, *moment);
-  });
 }
 
 // If it fails, the promises lapse within a minute, and the bookmark stays pinned.

@@ -23,7 +23,15 @@ void RunningJob::note(std::string text) {
   if (std::ranges::count(record_.notes, text) == 0) record_.notes.push_back(std::move(text));
 }
 
+// The job's connections are the node's, so a revocation does not close them.
+void RunningJob::cancel_if_revoked() {
+  if (record_.is_decided || !is_revoked_(record_.who)) return;
+  record_.cancelled_by = "the revocation of " + record_.who.name;
+  throw JobCancelled();
+}
+
 Task<> RunningJob::decide() {
+  cancel_if_revoked();
   record_.is_decided = true;
   while (!co_await save()) co_await sleep_for(kSaveEvery);
 }
@@ -31,6 +39,7 @@ Task<> RunningJob::decide() {
 Task<> RunningJob::keep_saving() {
   while (true) {
     co_await sleep_for(kSaveEvery);
+    cancel_if_revoked();
     co_await save();
   }
 }

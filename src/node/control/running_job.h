@@ -19,11 +19,15 @@ struct JobTakenOver : std::exception {};
 
 class RunningJob {
  public:
-  RunningJob(Kv& kv, Versioned<JobRecord> stored, std::function<Timestamp()> cluster_time)
+  using IsRevoked = std::function<bool(const Identity&)>;
+
+  RunningJob(Kv& kv, Versioned<JobRecord> stored, std::function<Timestamp()> cluster_time,
+             IsRevoked is_revoked)
       : kv_(kv),
         record_(std::move(stored.value)),
         revision_(stored.revision),
-        time_(std::move(cluster_time)) {}
+        time_(std::move(cluster_time)),
+        is_revoked_(std::move(is_revoked)) {}
 
   // For its work.
   JobRecord& record() { return record_; }
@@ -42,6 +46,7 @@ class RunningJob {
   bool is_authority() const;
 
  private:
+  void cancel_if_revoked();
   Task<bool> save(std::optional<JobPhase> ending = std::nullopt);
   Task<> catch_up();
 
@@ -49,6 +54,7 @@ class RunningJob {
   JobRecord record_;
   Revision revision_;
   std::function<Timestamp()> time_;
+  IsRevoked is_revoked_;
   Instant saved_at_ = now();
   bool is_decision_saved_ = record_.is_decided;
   bool has_failed_ = false;

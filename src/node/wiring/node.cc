@@ -93,7 +93,8 @@ class WiredNode : public Node {
                   {link_.store(Purpose::kRestore), parts.bucket.key},
                   parts.scratch,
                   audit_,
-                  [this] { return logs_->cluster_time(); }},
+                  [this] { return logs_->cluster_time(); },
+                  [this](const Identity& who) { return credentials_.is_revoked(who); }},
                  server_) {
     logs_->watch_store(store_watch_);
     serve_burials(kv_, parts.bucket, server_);

@@ -185,6 +185,22 @@ TEST(Job, IsCancelledWholeOrNotAtAll) {
       8);
 }
 
+TEST(Job, WaitsForASplitterThatIsSilentAfterTheDecision) {
+  with_scene([](Scene& scene) -> Task<> {
+    scene.hosts.other.primary->slowest = 1s;
+    co_await scene.start();
+    while (!(co_await scene.estate.state()).is_rolling_back()) co_await sleep_for(1ms);
+    scene.hosts.other.kill();
+    co_await sleep_for(40s);
+    const JobRecord held_up = co_await scene.estate.admin.call_any(GetJobRequest{7}, 1min);
+    EXPECT_EQ(held_up.phase, JobPhase::kRunning);
+    EXPECT_THAT(held_up.message, testing::HasSubstr("had begun"));
+    scene.hosts.other.primary->slowest = 1ms;
+    co_await scene.hosts.other.start();
+    co_await scene.expect_rolled_back(co_await scene.ended());
+  });
+}
+
 TEST(Job, IsGivenUpIfNoNodeRanItForLong) {
   with_scene(
       [](Scene& scene) -> Task<> {
