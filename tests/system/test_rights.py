@@ -302,10 +302,11 @@ def test_a_developer_clones_a_group_that_they_cannot_change(lab):
         lab.restore(f"{OUTSIDE}@first") / "salaries.img"
     ).read_bytes()
 
+    lab.create_group("dev-denied")  # The failed volume will count against its group.
     lab.varve("bookmark", "create", OUTSIDE, "for-host-a-host", "--at", "first")
     result = lab.varve(
         *("protect", "--state", lab.fresh_path("state"), "--listen", f"unix:{lab.sockets}/refused", "--fill"),
-        *("--from", f"dev-a={OUTSIDE}@for-host-a-host", f"dev-a/salaries={lab.fresh_path('disk')}"),
+        *("--from", f"dev-denied={OUTSIDE}@for-host-a-host", f"dev-denied/salaries={lab.fresh_path('disk')}"),
         config=lab.configs["host"],
         expect=None,
     )
