@@ -40,9 +40,10 @@ NEED_NOT_OPEN = {
     "locks/bucket",  # Any other text makes a pass renew every lock. The lab's store has no versions.
     "collection/kept/packs/ID",  # These two say all by being there.
     "revocations-doubt",
-    "jobs/running/ID",  # No release has stored these four yet. scripts/layouts guards them.
-    "jobs/ended/ID",
-    "webhook/target",
+    "UUID.vm-lock",  # It is empty.
+    "etcd/receipt",  # Random bytes, which only their writer compares.
+    "jobs/running/ID",  # The same record as in jobs/ended.
+    "webhook/target",  # It would send the nodes to the captured lab's receiver. scripts/layouts guards both.
     "webhook/progress",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }

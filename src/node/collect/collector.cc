@@ -292,6 +292,7 @@ class NodeCollector : public Collector {
     CollectReport later = co_await collection.run(status);
     report += std::move(later);
     co_await collect_strays(parts.kv, parts.bucket);
+    co_await upkeep_.is_usable();  // Other nodes may have done all the jobs, and met its trouble alone.
     status.last_collection = runtime().wall_time();
     status.last_report = report;
     status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));
