@@ -176,4 +176,4 @@ All on the `dev` build, at a load of 60 to 230. None is a whole `.ci/run`.
 | `a21e946d` | 310 system tests, of the files not yet run | The test of memory, with 139 MB. Still not traced |
 | `a21e946d` | 2,000 seeds | Five: 190, 634, 1082, 1404 and 1663. The third and the last gave a wrong moment |
 | `a21e946d` | Unit tests but for `base` and the clients | Two, which had held only by where logs and jobs were placed. A test's host never vouched. And the status named the upkeep node's trouble only if the collecting node had run a job itself |
-| `ef9e8fc8` | 259 system tests and 38 of the benchmarks' tests, stopped for a whole run | None |
+| `ef9e8fc8` | 259 system tests and 38 of the benchmarks' tests, stopped for a whole run | Two: a new benchmark had no short run, and the test of the list of features could not read the new table of routes |
