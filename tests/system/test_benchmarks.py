@@ -21,6 +21,7 @@ API = ROOT / "docs/api.md"
 SHORT_RUNS = [
     "aged --sizes 16 32 --only restore",
     "attention --groups 22",
+    "bases --size 4 --seconds 1",
     "bill --groups 3 --rate 1 --warm-up 0 --seconds 5 --journal-size 64MiB",
     "burst {captures} --streams rows --parts 2 --journal-size 256MiB --calm 1",
     "burst {captures} --streams rows --first-copy --warm --journal-size 256MiB --calm 1",
@@ -94,13 +95,12 @@ def commands_under(*family):
 
 def test_each_command_and_route_has_a_figure_or_a_reason_why_not():
     page = (ROOT / "docs/performance/features.md").read_text()
-    routes = re.findall(
-        r"^\| `(?:/api/v1/)?([\w/]+).*`.*\| (?:viewer|operator|admin) ", API.read_text(), re.M
+    rows = re.findall(
+        r"^\| `([A-Z]+) (?:/api/v1/)?([\w/]+).*`.*\| (?:viewer|operator|admin) ", API.read_text(), re.M
     )
-    assert "hosts" in routes and "etcd list" in (commands := list(commands_under()))
-    assert [
-        name for name in (*commands, *(f"GET {route}" for route in routes)) if f"`{name}" not in page
-    ] == []
+    routes = [" ".join(row) for row in rows]
+    assert "GET hosts" in routes and "etcd list" in (commands := list(commands_under()))
+    assert [name for name in (*commands, *routes) if f"`{name}" not in page] == []
 
 
 @pytest.mark.parametrize("errors", [0, 1])
