@@ -157,3 +157,11 @@ None of these seeds was replayed with its fix, since they have all shifted. Each
 Of the first 2,000 at `41bf4974`, one failed: in 1229 [a pause passed for a step](bugs/paused-machine-mislabels-history.md#a-pause-that-passed-for-a-step). That is fixed.
 
 At `72a9db2c` with that fix, only seed 1066 of the first 2,000 failed, by the judge's fault. It passes, unshifted, with the mended judge. A group's only host went unheard while its nodes were down, lost power, and was back at 27.6 s. A second host had joined at 26.0 s. The first one's silence rightly stayed unproven, and [the judge now allows that](loosened-tests.md#the-simulators-judges-narrowed).
+
+## Three seeds at `a21e946d`
+
+| Seed | Cause |
+| --- | --- |
+| 1082 | [A lost write hid in a range that was followed](bugs/lost-write-hides-in-a-followed-range.md). Fixed, but for a narrower case |
+| 1663 | [A snapshot brought back a leave to go alone](bugs/snapshot-brings-back-a-leave-to-go-alone.md). Open |
+| 5013 | The judge's. A host stopped cleanly, started alone, and went back to a snapshot from 0.1 ms into that start. The moments were rightly unproven, but the judge took the start for a write, and demanded a gap. It passes, unshifted, with [the mended judge](loosened-tests.md#a-start-that-changes-nothing) |

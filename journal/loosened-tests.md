@@ -847,3 +847,9 @@ It now also takes the standstills of that group's leaders, as the check of refus
 | --- | --- | --- |
 | `GoneBack.AndSoDoesAnotherGroupsHost` attaches a volume before its host sends the echo | A host without a session is no longer believed, which a new test demands. The assertions are the same | Not yet checked |
 | `unproven-start-is-neither-marked-nor-audited.py` makes no bookmark before it waits for shipping | That is refused while the only host is silent. Both commands still refuse the moment as unproven, so it is shipped without one. The verdict is the same | Not yet checked |
+
+## A start that changes nothing
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `VolumeTruth::was_changed_within()` counts writes, and other versions only if their bytes differ | It decides `is_as_stopped`, whose rule is that nothing was written between the stop and the snapshot. It also counted the version that each start adds. In seed 5013 at `a21e946d` a start began 0.1 ms before the snapshot, so the judge demanded a gap that no disk could know of. **That case now needs only an unproven moment**, as a snapshot from just before the start did | Not yet checked |

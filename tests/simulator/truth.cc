@@ -99,9 +99,11 @@ bool VolumeTruth::has_saved_write_within(Window when) const {
   });
 }
 
+// A start adds a version too, even if it finds the bytes as they were.
 bool VolumeTruth::was_changed_within(Window when) const {
-  return std::ranges::any_of(versions_,
-                             [&](const Version& one) { return when.from < one.sent && one.sent < when.to; });
+  return std::ranges::adjacent_find(versions_, [&](const Version& before, const Version& one) {
+           return when.from < one.sent && one.sent < when.to && (one.is_write || one.digest != before.digest);
+         }) != versions_.end();
 }
 
 Timestamp VolumeTruth::first_sent_well_after(Timestamp time) const {

@@ -22,19 +22,17 @@ constexpr uint64_t kMostFollowed = 16 * kMiB;
 
 }  // namespace
 
-Task<WriteId> Intents::open(Disk& disk, std::string name, Session session) {
+Task<> Intents::open(Disk& disk, std::string name, Session session) {
   file_ = co_await disk.open(std::move(name));
-  WriteId acknowledged;
   for (const uint64_t offset : {uint64_t{0}, kRoom}) {
     const auto list = read_slot<IntentList>(kIntents, co_await file_->read(offset, kRoom));
     if (!list) continue;
     // A later session may have used these numbers again, and died before it had followed the primary.
     const bool is_last = list->session == session;
     for (const auto& [id, range] : list->writes) left_.push_back({is_last ? id : kAnyWrite, range});
-    if (is_last) acknowledged = std::max(acknowledged, list->acknowledged);
+    if (is_last) left_acknowledged_ = std::max(left_acknowledged_, list->acknowledged);
   }
   syncer_.spawn(keep_syncing());
-  co_return acknowledged;
 }
 
 std::vector<Range> Intents::left_beyond(WriteId last) {

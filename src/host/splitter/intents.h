@@ -24,8 +24,10 @@ struct IntentList {
 
 class Intents {
  public:
-  // Returns what was last listed as acknowledged in `session`.
-  Task<WriteId> open(Disk& disk, std::string name, Session session);
+  Task<> open(Disk& disk, std::string name, Session session);
+
+  // What an earlier process last listed as acknowledged in that session.
+  WriteId left_acknowledged() const { return left_acknowledged_; }
 
   // Where an earlier process may have put writes that a log which ends with `last` lacks.
   std::vector<Range> left_beyond(WriteId last);
@@ -46,6 +48,7 @@ class Intents {
 
   std::unique_ptr<File> file_;
   std::vector<Unacknowledged::Write> left_;
+  WriteId left_acknowledged_;
   WriteId shortest_log_{UINT64_MAX};
   uint64_t next_slot_ = 0;
 

@@ -24,8 +24,8 @@ Task<> Ledger::load(uint64_t size) {
   note_ = co_await stored_.load();
   const Session last = note_.sessions.empty() ? Session{} : note_.sessions.back();
   Tally::Count tallied = co_await tally_.open(disk_, file_ + ".tally", last);
-  const WriteId listed = co_await intents_.open(disk_, file_ + ".intents", last);
-  note_.acknowledged = std::max({note_.acknowledged, tallied.acknowledged, listed});
+  co_await intents_.open(disk_, file_ + ".intents", last);
+  note_.acknowledged = std::max({note_.acknowledged, tallied.acknowledged, intents_.left_acknowledged()});
   if (tallied.sighting.at.write > note_.sighting.at.write) {
     tallied.sighting.traces = note_.sighting.traces;
     note_.sighting = std::move(tallied.sighting);

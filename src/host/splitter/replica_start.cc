@@ -5,12 +5,17 @@
 namespace varve::splitter {
 namespace {
 
-// Following the primary erases the trace of a lost write, as overwriting it does.
-Task<> keep_for_recheck(Replica& replica, Position at, std::span<const Range> ranges, RangeSet left_out) {
+// Following the primary erases the trace of a lost write, as overwriting it does. A difference is no such
+// trace only where the log has a write that may not have reached the primary.
+Task<> keep_for_recheck(Replica& replica, const VolumeView& view, std::span<const Range> ranges,
+                        WriteId acknowledged) {
   if (replica.ledger.dirty().any() || replica.ledger.note().ahead) co_return;  // History differs anyway.
+  acknowledged = std::max(acknowledged, replica.ledger.intents().left_acknowledged());
+  RangeSet left_out;
+  for (const Range& range : view.state.unacknowledged.ranges_after(acknowledged)) left_out.add(range);
   std::vector<Overwritten::Sum> wanted;
   for (const Range& range : ranges) {
-    for (const Range& part : left_out.gaps_in(range)) wanted.push_back({at, part});
+    for (const Range& part : left_out.gaps_in(range)) wanted.push_back({view.position, part});
     left_out.add(range);
   }
   try {
@@ -99,7 +104,7 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
     change->unseen_since = std::min(change->unseen_since.value_or(Timestamp::max()), proof_.pages_read_at());
   if (note.recheck) {
     const std::vector<Range> ahead = ledger.intents().left_beyond(view.state.last_write);
-    co_await keep_for_recheck(*this, view.position, ahead, std::move(in_doubt));
+    co_await keep_for_recheck(*this, view, ahead, acknowledged);
     ranges.insert(ranges.begin(), ahead.begin(), ahead.end());
   }
   co_return ranges;

@@ -106,6 +106,19 @@ TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
   }
 }
 
+// Only the lost write's intent says that the one before it had reached the primary.
+TEST(Blackout, ALostWriteIsAGapThoughItLiesInsideTheLastThatTheLogKept) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    co_await sleep_for(1ms);
+    site.copy_disks();
+    co_await site.write({kFirst.offset + 5000, 40});
+    const Timestamp lost = runtime().wall_time();
+    co_await site.black_out();
+    co_await site.expect_gap_at(lost);
+  });
+}
+
 TEST(Blackout, ACopyThatEveryJournalLostIsMadeAgainBeforeTheGapEnds) {
   simulate(
       [](Estate& estate) -> Task<> {
