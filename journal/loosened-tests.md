@@ -853,3 +853,8 @@ It now also takes the standstills of that group's leaders, as the check of refus
 | Change | Why | Checked |
 | --- | --- | --- |
 | `VolumeTruth::was_changed_within()` counts writes, and other versions only if their bytes differ | It decides `is_as_stopped`, whose rule is that nothing was written between the stop and the snapshot. It also counted the version that each start adds. In seed 5013 at `a21e946d` a start began 0.1 ms before the snapshot, so the judge demanded a gap that no disk could know of. **That case now needs only an unproven moment**, as a snapshot from just before the start did | Not yet checked |
+
+## A write where a fill has not begun
+
+`HalfFilled.AFileThatWasWrittenJustAfterAKillIsRefused` writes behind a killed fill's back, at an offset that the fill was taken not to have reached. After the random numbers had shifted, the point had a random write there, and the map listed that range as begun.
+Such bytes are [saved and then filled](../docs/first-write.md), by design. The test now takes the first offset from there at which the point has zeros. Its assertions are the same. Not yet checked.

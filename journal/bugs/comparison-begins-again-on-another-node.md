@@ -20,7 +20,7 @@ Under AddressSanitizer, at a load of 60 on 32 cores, the first crash took 85 s. 
 
 A log line at the end of each pass showed the same pass three or four times, on different nodes. Only one node knows of a pass, and its
 steps were sent with `call_any()`, which asks the node that the client last heard from. Any other call of that splitter can change that:
-a search for a leader, or a failure. The next step then went to a node that knew nothing, and the pass began again.
+a failure, or a search for a leader, which a splitter makes every 2 s to hear of new nodes. The next step then went to a node that knew nothing, and the pass began again.
 
 So this was not slowness. The longer a pass, the less likely it was to end, and a large volume on a host with several groups might never
 have been compared. Rollbacks and the checks of `--from` use the same passes. `await_job()` had the same fault, and would have begun `gc`

@@ -91,11 +91,13 @@ TEST(HalfFilled, AFillThatNeverServedGoesOnIfItIsAskedForAgain) {
 
 TEST(HalfFilled, AFileThatWasWrittenJustAfterAKillIsRefused) {
   const auto body = [](Estate& estate) -> Task<> {
-    co_await make_history(estate);
+    const Bytes then = co_await make_history(estate);
+    uint64_t offset = kUnfilled;
+    while (!is_all_zero(then.slice(offset, 9))) offset += 9;  // The fill may begin where the point has data.
     NewHost host(estate);
     co_await host.start();
     host.kill();
-    host.primary->tamper(make_write(kUnfilled, estate.noise(9)));
+    host.primary->tamper(make_write(offset, estate.noise(9)));
     co_await expect_refused(host);
   };
   simulate(body, {}, 1);
