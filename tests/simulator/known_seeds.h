@@ -13,6 +13,9 @@ struct KnownSeed {
   std::string_view bug;        // Its name in docs/known-issues.md. Its file in journal/bugs/ has the trace.
 };
 
-inline constexpr std::array<KnownSeed, 0> kKnownSeeds{};
+inline constexpr std::array kKnownSeeds{
+    KnownSeed{239, "g0@latest (as of 2.731121), restored from the store", "paused-host-costs-its-pause"},
+    KnownSeed{1839, "g1 refuses the unproven moments from 16.976288", "fault-model-overclaims"},
+};
 
 }  // namespace varve::sim

@@ -34,6 +34,7 @@ Task<std::vector<std::string>> facts_if_late(Site& site) {
   answer(DrillsRequest{}, {});
   answer(CollectorStatusRequest{}, {});
   answer(SilentEtcdMembersRequest{}, {});
+  answer(ListHostsRequest{}, {});
   server.start(network->listen("slow:1"));
   ClusterClient client(site.admin.rpc(), {"slow:1"});
   const ClusterReport report = co_await survey(client, {});
@@ -52,6 +53,7 @@ TEST(Status, NoLateAnswerPassesForGoodNews) {
     EXPECT_THAT(co_await facts_if_late<DrillsRequest>(site), about("drills and collection"));
     EXPECT_THAT(co_await facts_if_late<CollectorStatusRequest>(site), about("drills and collection"));
     EXPECT_THAT(co_await facts_if_late<SilentEtcdMembersRequest>(site), about("etcd"));
+    EXPECT_THAT(co_await facts_if_late<ListHostsRequest>(site), about("the enrolled hosts"));
   });
 }
 
