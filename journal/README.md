@@ -15,7 +15,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
-| Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md) |
+| Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md), [added-volumes-etcd-and-signatures](testers/added-volumes-etcd-and-signatures.md), [rights-and-jobs](testers/rights-and-jobs.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
 ## Bugs
@@ -24,11 +24,11 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 17 | 2 | 166 |
-| [Wrong answers](#wrong-answers) | 6 | 13 | 4 | 164 |
-| [Access](#access) | 0 | 10 | 0 | 38 |
-| [Hangs and outages](#hangs-and-outages) | 23 | 15 | 2 | 155 |
-| [The rest](#the-rest) | 20 | 6 | 2 | 102 |
+| [Lost data](#lost-data) | 1 | 10 | 5 | 172 |
+| [Wrong answers](#wrong-answers) | 1 | 8 | 11 | 169 |
+| [Access](#access) | 1 | 11 | 0 | 38 |
+| [Hangs and outages](#hangs-and-outages) | 22 | 18 | 3 | 156 |
+| [The rest](#the-rest) | 18 | 7 | 2 | 109 |
 
 ## Lost data
 
@@ -43,18 +43,18 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [backdated-markers-defeat-as-of](bugs/backdated-markers-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [backdated-versions-defeat-as-of](bugs/backdated-versions-defeat-as-of.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [base-whose-check-fails-counts-as-seen](bugs/base-whose-check-fails-counts-as-seen.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [etcd-loss-discards-sound-journals](bugs/etcd-loss-discards-sound-journals.md) | Fixed |
 | [etcd-override-is-unchecked](bugs/etcd-override-is-unchecked.md) | Fixed |
 | [etcd-override-is-unchecked-without-the-node](bugs/etcd-override-is-unchecked-without-the-node.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [every-copy-reverted-is-called-exact](bugs/every-copy-reverted-is-called-exact.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [fill-overwrites-what-it-cannot-tell](bugs/fill-overwrites-what-it-cannot-tell.md) | [Fixed but for a limit](../docs/limits.md) |
 | [mirror-cannot-take-over-a-lost-bucket](bugs/mirror-cannot-take-over-a-lost-bucket.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mirror-follows-a-shortened-retention](bugs/mirror-follows-a-shortened-retention.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mirrors-kept-moments-are-hard-to-reach](bugs/mirrors-kept-moments-are-hard-to-reach.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [new-writes-lean-on-a-rotten-base](bugs/new-writes-lean-on-a-rotten-base.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | Fixed |
 | [salvage-drops-more-than-listed](bugs/salvage-drops-more-than-listed.md) | Fixed |
-| [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [standby-overwrites-a-retired-volumes-image](bugs/standby-overwrites-a-retired-volumes-image.md) | Fixed |
 | [standby-overwrites-a-shared-disk](bugs/standby-overwrites-a-shared-disk.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [standby-overwrites-unseen-writes](bugs/standby-overwrites-unseen-writes.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [start-over-discards-unshipped-writes](bugs/start-over-discards-unshipped-writes.md) | Fixed |
@@ -136,7 +136,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bugs/maintenance-page-is-taken-for-an-upload.md) | Fixed |
 | [mirror-drops-a-recovered-group-at-its-next-deletion](bugs/mirror-drops-a-recovered-group-at-its-next-deletion.md) | Fixed |
-| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [mirror-neither-scrubs-nor-locks](bugs/mirror-neither-scrubs-nor-locks.md) | Fixed |
 | [mirror-spoils-the-points-that-adopt-as-of-brings-back](bugs/mirror-spoils-the-points-that-adopt-as-of-brings-back.md) | Fixed |
 | [mount-replays-the-live-journal](bugs/mount-replays-the-live-journal.md) | Fixed |
 | [move-during-a-check-voids-history](bugs/move-during-a-check-voids-history.md) | Fixed |
@@ -217,22 +217,24 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [writes-shipped-to-a-briefly-empty-store-are-lost](bugs/writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
 | [wrong-clock-ends-the-pin-on-a-way-back](bugs/wrong-clock-ends-the-pin-on-a-way-back.md) | Fixed |
 | [zeroed-range-comes-back-on-a-device](bugs/zeroed-range-comes-back-on-a-device.md) | Fixed |
-| [fast-leaders-lost-write-is-no-stray](bugs/fast-leaders-lost-write-is-no-stray.md) | [Open](../docs/known-issues.md#lost-data) |
+| [fast-leaders-lost-write-is-no-stray](bugs/fast-leaders-lost-write-is-no-stray.md) | Fixed |
 | [months-are-taken-for-minutes](bugs/months-are-taken-for-minutes.md) | Fixed |
 | [thinning-drops-every-frozen-bookmark](bugs/thinning-drops-every-frozen-bookmark.md) | Fixed |
+| [stale-job-stores-a-version-twice](bugs/stale-job-stores-a-version-twice.md) | Fixed |
+| [unlisted-object-that-is-written-over-loses-its-lock](bugs/unlisted-object-that-is-written-over-loses-its-lock.md) | [Open](../docs/known-issues.md#lost-data) |
 
 ## Wrong answers
 
 | Bug | State |
 | --- | --- |
-| [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Fixed but for a limit](../docs/limits.md) |
 | [from-of-a-retired-volume-tears-its-group](bugs/from-of-a-retired-volume-tears-its-group.md) | Fixed |
-| [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Fixed but for a limit](../docs/limits.md) |
+| [recent-clone-becomes-latest](bugs/recent-clone-becomes-latest.md) | Fixed |
 | [standby-vouches-for-a-rotten-disk](bugs/standby-vouches-for-a-rotten-disk.md) | Fixed |
 | [unsealed-damage-in-etcd-waits-for-a-comparison](bugs/unsealed-damage-in-etcd-waits-for-a-comparison.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [bypass-after-a-state-directory-went-back-tears-a-group](bugs/bypass-after-a-state-directory-went-back-tears-a-group.md) | Fixed |
+| [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed but for a limit](../docs/limits.md) |
 | [comparisons-rest-on-32-bits](bugs/comparisons-rest-on-32-bits.md) | Fixed |
 | [failed-check-takes-back-exact-moments](bugs/failed-check-takes-back-exact-moments.md) | Fixed |
 | [kill-tears-an-unacknowledged-write](bugs/kill-tears-an-unacknowledged-write.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -240,12 +242,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [one-rotten-bit-in-etcd-moves-a-bookmark](bugs/one-rotten-bit-in-etcd-moves-a-bookmark.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [outvoted-clocks-give-other-writes](bugs/outvoted-clocks-give-other-writes.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [outvoted-clocks-give-other-writes](bugs/outvoted-clocks-give-other-writes.md) | [Fixed but for a limit](../docs/limits.md) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [standby-that-runs-out-of-room-is-left-torn](bugs/standby-that-runs-out-of-room-is-left-torn.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
-| [times-just-after-a-step-back-give-earlier-writes](bugs/times-just-after-a-step-back-give-earlier-writes.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [unnamed-volume-ends-a-change-of-origin](bugs/unnamed-volume-ends-a-change-of-origin.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed but for a limit](../docs/limits.md) |
+| [standby-that-runs-out-of-room-is-left-torn](bugs/standby-that-runs-out-of-room-is-left-torn.md) | Fixed |
+| [times-just-after-a-step-back-give-earlier-writes](bugs/times-just-after-a-step-back-give-earlier-writes.md) | [Fixed but for a limit](../docs/limits.md) |
+| [unnamed-volume-ends-a-change-of-origin](bugs/unnamed-volume-ends-a-change-of-origin.md) | Fixed |
 | [fast-clocks-pass-once-the-leaders-is-mended](bugs/fast-clocks-pass-once-the-leaders-is-mended.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -412,13 +414,15 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-scheduled-bookmark-is-named-for-an-earlier-time](bugs/late-scheduled-bookmark-is-named-for-an-earlier-time.md) | Fixed |
 | [moment-served-without-etcd-can-change](bugs/moment-served-without-etcd-can-change.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [second-from-one-point-tears-its-group](bugs/second-from-one-point-tears-its-group.md) | Fixed |
+| [lost-write-hides-in-a-followed-range](bugs/lost-write-hides-in-a-followed-range.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [snapshot-brings-back-a-leave-to-go-alone](bugs/snapshot-brings-back-a-leave-to-go-alone.md) | [Open](../docs/known-issues.md#wrong-answers) |
 
 ## Access
 
 | Bug | State |
 | --- | --- |
 | [any-host-can-deny-other-groups-restores](bugs/any-host-can-deny-other-groups-restores.md) | [Fixed in part](../docs/known-issues.md#access) |
-| [two-invitations-share-a-name](bugs/two-invitations-share-a-name.md) | Fixed in part |
+| [two-invitations-share-a-name](bugs/two-invitations-share-a-name.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [etcd-member-without-its-companion-admits-the-revoked](bugs/etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [failing-listings-stop-revocations](bugs/failing-listings-stop-revocations.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [one-lost-object-forgets-every-revocation](bugs/one-lost-object-forgets-every-revocation.md) | [Fixed in part](../docs/known-issues.md#access) |
@@ -466,15 +470,16 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [unreadable-revocations-shut-people-out](bugs/unreadable-revocations-shut-people-out.md) | Fixed |
 | [upgrade-runs-the-program-of-an-unrelated-process](bugs/upgrade-runs-the-program-of-an-unrelated-process.md) | Fixed |
 | [upgraded-cluster-admits-a-revoked-node-to-etcd](bugs/upgraded-cluster-admits-a-revoked-node-to-etcd.md) | Fixed |
+| [revoked-tokens-job-goes-on](bugs/revoked-tokens-job-goes-on.md) | [Open](../docs/known-issues.md#access) |
 
 ## Hangs and outages
 
 | Bug | State |
 | --- | --- |
-| [adopt-can-fence-a-live-site](bugs/adopt-can-fence-a-live-site.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [adopt-can-fence-a-live-site](bugs/adopt-can-fence-a-live-site.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [dead-fills-passes-block-a-node](bugs/dead-fills-passes-block-a-node.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [mirror-once-takes-minutes-after-faults](bugs/mirror-once-takes-minutes-after-faults.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [dead-host-holds-a-newcomers-latest](bugs/dead-host-holds-a-newcomers-latest.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [dead-host-holds-a-newcomers-latest](bugs/dead-host-holds-a-newcomers-latest.md) | [Fixed but for a limit](../docs/limits.md) |
 | [failover-in-a-rollback-waits-for-the-check](bugs/failover-in-a-rollback-waits-for-the-check.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [fill-of-many-tiny-volumes-crawls](bugs/fill-of-many-tiny-volumes-crawls.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [grey-failures-still-cost-seconds](bugs/grey-failures-still-cost-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -484,7 +489,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [move-refuses-a-mirror-from-before-an-adoption](bugs/move-refuses-a-mirror-from-before-an-adoption.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [node-death-while-etcd-is-down-stops-writes](bugs/node-death-while-etcd-is-down-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [power-cut-with-a-dead-machine-keeps-etcd-down](bugs/power-cut-with-a-dead-machine-keeps-etcd-down.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [restart-before-a-reload-stops-writes](bugs/restart-before-a-reload-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [restart-before-a-reload-stops-writes](bugs/restart-before-a-reload-stops-writes.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [standbys-room-is-not-reserved](bugs/standbys-room-is-not-reserved.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -595,7 +600,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [power-cut-in-an-etcd-removal-keeps-etcd-down](bugs/power-cut-in-an-etcd-removal-keeps-etcd-down.md) | Fixed |
 | [printed-protect-is-refused-for-a-retired-volume](bugs/printed-protect-is-refused-for-a-retired-volume.md) | Fixed |
 | [protect-from-an-unproven-moment-never-starts](bugs/protect-from-an-unproven-moment-never-starts.md) | Fixed |
-| [read-waits-for-ever-once-protection-has-ended](bugs/read-waits-for-ever-once-protection-has-ended.md) | [Open in part](../docs/known-issues.md#hangs-and-outages) |
+| [read-waits-for-ever-once-protection-has-ended](bugs/read-waits-for-ever-once-protection-has-ended.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [read-waits-on-after-its-disk-is-checked](bugs/read-waits-on-after-its-disk-is-checked.md) | Fixed |
 | [recover-kills-a-fill-onto-a-large-device](bugs/recover-kills-a-fill-onto-a-large-device.md) | Fixed |
 | [recover-refuses-data-after-long-zeros](bugs/recover-refuses-data-after-long-zeros.md) | Fixed |
@@ -667,19 +672,22 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [mirror-proof-downloads-a-frame-for-each-page](bugs/mirror-proof-downloads-a-frame-for-each-page.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [mistyped-move-stops-a-silent-splitter](bugs/mistyped-move-stops-a-silent-splitter.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [watch-outlives-its-members-quorum](bugs/watch-outlives-its-members-quorum.md) | Fixed |
+| [comparison-begins-again-on-another-node](bugs/comparison-begins-again-on-another-node.md) | Fixed |
+| [guest-gets-errors-just-after-its-start](bugs/guest-gets-errors-just-after-its-start.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [restore-without-etcd-takes-seconds](bugs/restore-without-etcd-takes-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 
 ## The rest
 
 | Bug | State |
 | --- | --- |
-| [empty-node-joins-a-second-etcd](bugs/empty-node-joins-a-second-etcd.md) | [Open](../docs/known-issues.md#the-rest) |
+| [empty-node-joins-a-second-etcd](bugs/empty-node-joins-a-second-etcd.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [failing-seeds-are-not-traced](bugs/failing-seeds-are-not-traced.md) | [Open](../docs/known-issues.md#the-rest) |
 | [fault-model-overclaims](bugs/fault-model-overclaims.md) | [Open](../docs/known-issues.md#the-rest) |
 | [deleted-clone-pins-its-source](bugs/deleted-clone-pins-its-source.md) | Fixed |
 | [fill-of-a-sparse-volume-fills-the-file-system](bugs/fill-of-a-sparse-volume-fills-the-file-system.md) | Fixed |
 | [fill-from-latest-opens-a-gap](bugs/fill-from-latest-opens-a-gap.md) | [Open](../docs/known-issues.md#the-rest) |
-| [gap-of-a-bypass-begins-at-the-outage](bugs/gap-of-a-bypass-begins-at-the-outage.md) | [Open](../docs/known-issues.md#the-rest) |
-| [planned-move-refuses-some-times](bugs/planned-move-refuses-some-times.md) | [Open](../docs/known-issues.md#the-rest) |
+| [gap-of-a-bypass-begins-at-the-outage](bugs/gap-of-a-bypass-begins-at-the-outage.md) | Fixed |
+| [planned-move-refuses-some-times](bugs/planned-move-refuses-some-times.md) | Fixed |
 | [kill-before-dating-widens-a-gap](bugs/kill-before-dating-widens-a-gap.md) | [Open](../docs/known-issues.md#the-rest) |
 | [lag-is-unknown-in-a-burst](bugs/lag-is-unknown-in-a-burst.md) | [Open](../docs/known-issues.md#the-rest) |
 | [move-to-a-mirror-calls-accepted-loss-damage](bugs/move-to-a-mirror-calls-accepted-loss-damage.md) | [Open](../docs/known-issues.md#the-rest) |
@@ -803,3 +811,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [from-latest-refuses-after-a-late-write](bugs/from-latest-refuses-after-a-late-write.md) | [Open](../docs/known-issues.md#the-rest) |
 | [slow-attack-on-btrfs-raises-no-alert](bugs/slow-attack-on-btrfs-raises-no-alert.md) | [Open](../docs/known-issues.md#the-rest) |
 | [hosts-absence-costs-sound-moments](bugs/hosts-absence-costs-sound-moments.md) | Fixed |
+| [standstill-doubts-what-was-read-before](bugs/standstill-doubts-what-was-read-before.md) | Fixed |
+| [paused-host-costs-its-pause](bugs/paused-host-costs-its-pause.md) | [Open](../docs/known-issues.md#the-rest) |
+| [as-of-in-an-unlocked-mirror-is-called-damaged](bugs/as-of-in-an-unlocked-mirror-is-called-damaged.md) | [Open](../docs/known-issues.md#the-rest) |
+| [added-fill-says-too-little](bugs/added-fill-says-too-little.md) | [Open](../docs/known-issues.md#the-rest) |
+| [failing-webhook-needs-no-attention](bugs/failing-webhook-needs-no-attention.md) | [Open](../docs/known-issues.md#the-rest) |

@@ -6,13 +6,21 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 
 | Target | Latest | |
 | --- | --- | --- |
-| No known issue loses data or answers wrongly | [7 and 6](../docs/known-issues.md) | **Missed** |
+| No known issue loses data or answers wrongly | [4 and 5](../docs/known-issues.md) | **Missed** |
 | 50 kills and 50 moves of a leader leave no refused time | None, on 3 and on 5 nodes, with [the new rule](evidence-against-labels.md) | Met, on one machine |
 | 10,000 new seeds pass | [About 3,100, over four builds](failing-seeds.md) | Not run |
 | From losing the site until PostgreSQL commits, 30 s | [33 s](checked-reads.md) | **Missed** |
 | A cold release build, 30 CPU minutes | [37](cost-of-correctness.md#the-fixes-of-060) | **Missed** |
 | A whole `.ci/run`, 22 minutes warm and 35 cold | [About an hour, partly warm](ci.md#the-first-whole-run-of-060) | **Missed** |
 | Three runs in a row of the system tests | One | Not run |
+| Adding a volume beside 60 busy ones delays no write by over 50 ms | [Up to 32 ms in one run; 74 and 62 in two more](adding-volumes.md), on a loaded machine | **Missed** |
+| A guest that is protected and released waits at most 1 s, also through a kill of its splitter | [117 ms; 1.03 s with the kill](running-guests.md) | **Missed** |
+| Live migration; iSCSI | Not built | **Missed** |
+| The package installs on Debian 13 | [It does, and the demo restores there](one-package.md), from a `dev` build | Met |
+| 400 hosts are invited and joined in a minute | [25 s, eight at a time; 100 s one by one](invitations.md) | Met, side by side |
+| A job survives its caller and its node, and a repeat acts once | [It does](control-plane.md) | Met |
+| Every command and route is tried with every role | [All but `mount`, `recover`, `vm`, `upgrade` and some others](rights-by-group.md) | Met in part |
+| A console that acts, with single files; a change of the authority and the key | Not built | **Missed** |
 | The customer on separate machines: p99 within 2 ms of the network's; 3 GB/s | [76 ms beside 24; 2.66 GB/s](where-the-time-goes.md) | **Missed** |
 
 The rest of this page has the targets of 0.4.0.
@@ -126,7 +134,7 @@ The first three rows are of [single runs of 15 minutes](../docs/performance/coll
 | A bypass frees writes in a stated time, and the simulator sees no torn group | [3 s](../docs/overload.md#bypass). [Some cases are left](bypass.md#what-is-left) | Met |
 | iSCSI passes libiscsi's tests, and carries a database through faults | Not built | **Missed** |
 | One command protects a fresh host | Not built | **Missed** |
-| IPv6, proxies and expiring keys work, and the README lists the platforms | [They do](real-networks.md), and [it does](../README.md#platforms). etcd 3.7 was not run | Met, but for that |
+| IPv6, proxies and expiring keys work, and the README lists the platforms | [They do](real-networks.md), and [the limits do](../docs/limits.md#platforms). etcd 3.7 was not run | Met, but for that |
 
 ## Running the estate
 

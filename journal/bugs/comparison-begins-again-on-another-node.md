@@ -1,5 +1,7 @@
 # A comparison began again whenever its host asked another node
 
+**Found by** CI. **State:** fixed.
+
 ## The problem
 
 After a crash, a volume's moments are refused until its primary has been compared with its history. CI failed because 4 MiB took over 120 s.

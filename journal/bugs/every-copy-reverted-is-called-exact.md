@@ -1,6 +1,6 @@
 # Moments pass for exact after every copy has gone back
 
-**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [a limit](#why-no-design-could-mend-the-rest).
+**Found by** a model, which [called it a limit](node-reverted-with-its-memory-cuts-the-log-short.md#the-limit). A model tester disputed that. **State:** fixed, but for [a limit](#why-no-design-could-mend-the-rest) and [one kind of witness](#closed-echoes).
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # A standstill cast doubt on moments that had been read before it
 
+**Found by** the simulator. **State:** fixed.
+
 ## The problem
 
 Seeds 634 and 5133 of a21e946d refused a moment that had already been restored. In each, a log's leader stood still for a short time while one of its hosts was down.
