@@ -816,3 +816,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [as-of-in-an-unlocked-mirror-is-called-damaged](bugs/as-of-in-an-unlocked-mirror-is-called-damaged.md) | [Open](../docs/known-issues.md#the-rest) |
 | [added-fill-says-too-little](bugs/added-fill-says-too-little.md) | [Open](../docs/known-issues.md#the-rest) |
 | [failing-webhook-needs-no-attention](bugs/failing-webhook-needs-no-attention.md) | [Open](../docs/known-issues.md#the-rest) |
+| [release-puts-a-guest-on-a-half-filled-disk](bugs/release-puts-a-guest-on-a-half-filled-disk.md) | [Open](../docs/known-issues.md#lost-data) |
+| [vm-commands-delete-an-overlay-that-has-writes](bugs/vm-commands-delete-an-overlay-that-has-writes.md) | [Open](../docs/known-issues.md#lost-data) |
+| [half-released-guest-has-exact-points](bugs/half-released-guest-has-exact-points.md) | [Open](../docs/known-issues.md#wrong-answers) |
+| [paused-node-shrinks-a-volume-again](bugs/paused-node-shrinks-a-volume-again.md) | [Open](../docs/known-issues.md#the-rest) |
+| [finisher-writes-for-a-long-stopped-splitter](bugs/finisher-writes-for-a-long-stopped-splitter.md) | [Open](../docs/known-issues.md#the-rest) |

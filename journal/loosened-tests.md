@@ -799,7 +799,7 @@ Afterwards two rows of the second checker's self-test still expected a node's ki
 
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| The judge of strays matches a write by its position and hash, and not by its time and hash | A stray may now be dated at its epoch's end. The hash covers the label, and the bytes are still compared | It was looser: any date passed. Mended, and not yet checked: it demands the label, or an earlier date if a clock was wrong in that run |
+| The judge of strays matches a write by its position and hash, and not by its time and hash | A stray may now be dated at its epoch's end. The hash covers the label, and the bytes are still compared | It was looser: any date passed. It now demands the label, or an earlier date if a clock was wrong in that run. Checked by a model reader: as strict while every clock is right. **Still wider than its reason otherwise:** one wrong clock at any time lets every stray have any earlier date. Demand a wrong clock near that write, and no date before its epoch's end |
 | `Restore.GoesOnAfterAPowerCutWhileItsTailIsShipped` ships 390 changes and leaves 20, where it shipped 300 and left 100 | Once the random numbers had shifted, seed 1 spent the time until the cut on the tail. It had reached one piece of a pack, a partly overwritten one, so nothing could be kept. It demands the same, and passes 40 seeds | As strict. A tail is still shipped in between, and nothing promises a saving after so early a cut |
 | `UnloggedStep.IsToldByAHost` replaces `KnownIssue.AStepBackWhileNoNodeRunsIsDatedFromTheirStart` | That is fixed. It also demands that the times around stay served | Stricter. It has the same step and outage, a longer one too, and both ends of the stretch |
 
@@ -809,7 +809,7 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 
 | Change | Checked by a model reader |
 | --- | --- |
-| The lab's web client sends no `Authorization` header for an empty token | It was looser: `test_web.py` no longer tried `Bearer` with nothing after it. Mended, and not yet checked: it tries that, and no header |
+| The lab's web client sends no `Authorization` header for an empty token | It was looser: `test_web.py` no longer tried `Bearer` with nothing after it. It now tries that, and no header. Checked by a model reader: stricter than at first, on the same three paths |
 | The lab's kill of a splitter waits up to 5 s for its finisher | As strict. `test_finisher.py` kills without that wait, and has a start that meets a finisher |
 | A simulated node keeps its boot's id through a power cut | As strict: no judge changed. The simulator never has a node discard what it had heard of clocks, which only `UnloggedStep` tests |
 | A quarter of the simulated nodes verify every base, and the lab's clusters sign | As strict. The default runs in fewer seeds, and no excuse was added |
@@ -822,39 +822,50 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `d66f2
 
 | Change | Why | Checked |
 | --- | --- | --- |
-| In `Mirror.AMoveShipsAgainACommitThatNeverReachedTheFirstBucket` the host vouches once the nodes are back | It passed only while the log lay on `n3` and `n1`. On `n1` and `n2` the log is rightly in doubt after both have restarted, and this host, unlike a splitter, speaks only when told to. It writes nothing, and the assertions are the same | Not yet checked |
-
-| `WithoutEtcd.AMomentThatEveryDiskHasForgottenIsRefused` is back, and also demands the moment before the write | It mends L6 | Not yet checked |
-| `EtcdTest.AMarkIsForgottenOnlyIfTwoMembersLackIt` became `AChangeIsForgottenOnlyIfTwoMembersLackIt` | The vote on a mark is gone, since every read takes two members. It asks the same of a member that has lost the row | Not yet checked |
-| `EtcdTest.CommitsOnlyWhatIsExpected` expects a new revision for each commit that has an expectation | Each writes a receipt. It also demands that the key keeps its revision | Not yet checked |
-| `EtcdTest.AValueThatHasLostItsSeal...` sees the rot by that member's digest | A read no longer shows it. The assertions are the same | Not yet checked |
-| Two tests in `test_etcd_members.py` also delete `etcd.read` and the bucket's marks | They need nodes that know nothing of the change, to test one that does. The assertions are the same | Not yet checked |
+| In `Mirror.AMoveShipsAgainACommitThatNeverReachedTheFirstBucket` the host vouches once the nodes are back | It passed only while the log lay on `n3` and `n1`. On `n1` and `n2` the log is rightly in doubt after both have restarted, and this host, unlike a splitter, speaks only when told to. It writes nothing, and the assertions are the same | Checked by a model reader: as strict. A vouch writes no data, and the adoption must still lose nothing |
 
 ## Jobs and the webhook
 
 | Change | Why | Checked |
 | --- | --- | --- |
-| `test_the_fixtures_hold_every_kind_of_key_and_file` excuses the keys under `jobs/` and `webhook/` | They are new, so no fixture has them. The next release's should hold an ended job and a webhook | Not yet checked |
+| `test_the_fixtures_hold_every_kind_of_key_and_file` excuses the keys under `jobs/` and `webhook/` | They are new, so no fixture has them. The next release's should hold an ended job and a webhook | Checked by a model reader: nothing that it checked is lost. It now excuses only `jobs/running`, the webhook's two keys, `etcd/receipt` and an empty lock. No fixture has a webhook, so only its layouts are guarded |
 
 ## A clock that stands still
 
 `Auditor::check_outages()` lets times be unconfirmed only while some clock was wrong. It counted a machine that stands still as wrong only from when it runs again, so seeds 190 and 1404 of a21e946d failed with "every clock was right" for labels from inside the standstill.
 It now also takes the standstills of that group's leaders, as the check of refused times always has. **This accepts more than before.** A model reader rejected a first form, which covered every group, and proposed this one.
+Checked by a model reader: the old rule was wrong, and the new one is **a little wider than its reason**. Its window opens over a second before the standstill, so a stretch that ended while every clock was right passes too. Demand that the stretch reaches the standstill.
 
 ## Set-ups that the product now refuses
 
 | Change | Why | Checked by a model reader |
 | --- | --- | --- |
-| `GoneBack.AndSoDoesAnotherGroupsHost` attaches a volume before its host sends the echo | A host without a session is no longer believed, which a new test demands. The assertions are the same | Not yet checked |
-| `unproven-start-is-neither-marked-nor-audited.py` makes no bookmark before it waits for shipping | That is refused while the only host is silent. Both commands still refuse the moment as unproven, so it is shipped without one. The verdict is the same | Not yet checked |
+| `GoneBack.AndSoDoesAnotherGroupsHost` attaches a volume before its host sends the echo | A host without a session is no longer believed, which a new test demands. The assertions are the same | Checked by a model reader: as strict. It adds a frame with a wrong acknowledgement, and the old frame without a session has its own test |
+| `unproven-start-is-neither-marked-nor-audited.py` makes no bookmark before it waits for shipping | That is refused while the only host is silent. Both commands still refuse the moment as unproven, so it is shipped without one. The verdict is the same | Checked by a model reader: as strict. The bookmark was set-up, and the clone must still be marked and audited |
 
 ## A start that changes nothing
 
 | Change | Why | Checked |
 | --- | --- | --- |
-| `VolumeTruth::was_changed_within()` counts writes, and other versions only if their bytes differ | It decides `is_as_stopped`, whose rule is that nothing was written between the stop and the snapshot. It also counted the version that each start adds. In seed 5013 at `a21e946d` a start began 0.1 ms before the snapshot, so the judge demanded a gap that no disk could know of. **That case now needs only an unproven moment**, as a snapshot from just before the start did | Not yet checked |
+| `VolumeTruth::was_changed_within()` counts writes, and other versions only if their bytes differ | It decides `is_as_stopped`, whose rule is that nothing was written between the stop and the snapshot. It also counted the version that each start adds. In seed 5013 at `a21e946d` a start began 0.1 ms before the snapshot, so the judge demanded a gap that no disk could know of. **That case now needs only an unproven moment**, as a snapshot from just before the start did | Checked by a model reader: the old rule was wrong, and this is the one that the fourth reading asked for. Any write or changed byte still demands the gap, and the moment must be refused either way |
 
 ## A write where a fill has not begun
 
 `HalfFilled.AFileThatWasWrittenJustAfterAKillIsRefused` writes behind a killed fill's back, at an offset that the fill was taken not to have reached. After the random numbers had shifted, the point had a random write there, and the map listed that range as begun.
-Such bytes are [saved and then filled](../docs/first-write.md), by design. The test now takes the first offset from there at which the point has zeros. Its assertions are the same. Not yet checked.
+Such bytes are [saved and then filled](../docs/first-write.md), by design. The test now takes the first offset from there at which the point has zeros. Its assertions are the same.
+Checked by a model reader: as strict. The write still comes just after the kill, and must be refused. The old offset could ask for a refusal that the manual does not promise.
+
+## Changes that nobody had listed
+
+A model reader found these in the diff of `tests`, `lab` and `bench` from `a784daa7` to `97512ea5`, and ran nothing. It also read the five changes under "Two members of etcd" again, and agrees with their verdicts.
+
+| Change | Checked by a model reader |
+| --- | --- |
+| `known_seeds.h` lists seed 239 | **Looser than it has to be.** Its words only name the restore, and begin every complaint about it, so wrong bytes or a lost write would pass as expected too. Add the words that follow. [Its trace](bugs/paused-host-costs-its-pause.md) bears out that the pause stays unproven. But the seed fails on a wait that was answered with an earlier point, which the row does not mention. That `varve wait` asks again was only read |
+| It lists seed 1839 | Its words are narrow enough. [Its trace](bugs/fault-model-overclaims.md) bears the bug out only in part. The row is of a *gap* until the sector is written. The seed has moments that stay *unproven for good*, since it was written before a comparison read it. The trace dates those from the crash, and the judge from 16.976 s, which the trace does not explain |
+| `test_another_origin_cannot_use_the_consoles_cookie` logs in, and forges from one HTTPS page, not two others | Stricter, since the old pages were sent no cookie. The five checks of headers are the same |
+| `test_each_command_and_route_has_a_figure...` reads each route's method | Stricter. It now covers the routes that change things |
+| `test_a_developer_clones_a_group...` tries its refused clone in another group | As strict. That group is also within `dev-*`, and the refusal's words are the same |
+| `Status.NoLateAnswerPassesForGoodNews` answers `ListHostsRequest` | Stricter. A late answer to that must be named too |
+| `go_back_briefly` can expect that an echo is not believed | As strict. Only the new test of hosts without a session asks for that |
+| `test_api.py` has more routes, bad requests and a revoked user's job; `capture.py` and `layouts.txt` hold more; there are new tests and a short run in existing files | Stricter. Nothing was taken out |
