@@ -16,6 +16,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md), [added-volumes-etcd-and-signatures](testers/added-volumes-etcd-and-signatures.md), [rights-and-jobs](testers/rights-and-jobs.md) |
+| Rare cases and constants, by page of the manual | [clients](details/clients.md), [design-bypass](details/design-bypass.md), [design-clients](details/design-clients.md), [design-collection](details/design-collection.md), [design-folds](details/design-folds.md), [design-history](details/design-history.md), [design-locks](details/design-locks.md), [design-log](details/design-log.md), [design-nbd](details/design-nbd.md), [design-origins](details/design-origins.md), [design-placement](details/design-placement.md), [design-reduction](details/design-reduction.md), [design-shipping](details/design-shipping.md), [design-splitter](details/design-splitter.md), [design-standby](details/design-standby.md), [design-strays](details/design-strays.md), [design-time](details/design-time.md), [design-upgrade](details/design-upgrade.md), [disaster](details/disaster.md), [failures](details/failures.md), [first-write](details/first-write.md), [hosts-edge-cases](details/hosts-edge-cases.md), [hosts](details/hosts.md), [last-good-moment](details/last-good-moment.md), [mirror](details/mirror.md), [object-lock](details/object-lock.md), [operate](details/operate.md), [overload](details/overload.md), [plans](details/plans.md), [primaries](details/primaries.md), [recover-edge-cases](details/recover-edge-cases.md), [recover](details/recover.md), [rescue](details/rescue.md), [retention](details/retention.md), [security](details/security.md), [standby](details/standby.md), [upgrade](details/upgrade.md), [upkeep](details/upkeep.md), [vms](details/vms.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
 ## Bugs

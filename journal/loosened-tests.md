@@ -861,7 +861,7 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 
 | Change | Checked by a model reader |
 | --- | --- |
-| `known_seeds.h` lists seed 239 | **Looser than it has to be.** Its words only name the restore, and begin every complaint about it, so wrong bytes or a lost write would pass as expected too. Add the words that follow. [Its trace](bugs/paused-host-costs-its-pause.md) bears out that the pause stays unproven. But the seed fails on a wait that was answered with an earlier point, which the row does not mention. That `varve wait` asks again was only read |
+| `known_seeds.h` lists seed 239 | **Looser than it has to be.** Its words only name the restore, and begin every complaint about it, so wrong bytes or a lost write would pass as expected too. Its words are now those that follow, which say when each volume was so. [Its trace](bugs/paused-host-costs-its-pause.md) bears out that the pause stays unproven. But the seed fails on a wait that was answered with an earlier point, which the row does not mention. That `varve wait` asks again was only read |
 | It lists seed 1839 | Its words are narrow enough. [Its trace](bugs/fault-model-overclaims.md) bears the bug out only in part. The row is of a *gap* until the sector is written. The seed has moments that stay *unproven for good*, since it was written before a comparison read it. The trace dates those from the crash, and the judge from 16.976 s, which the trace does not explain |
 | `test_another_origin_cannot_use_the_consoles_cookie` logs in, and forges from one HTTPS page, not two others | Stricter, since the old pages were sent no cookie. The five checks of headers are the same |
 | `test_each_command_and_route_has_a_figure...` reads each route's method | Stricter. It now covers the routes that change things |

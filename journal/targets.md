@@ -6,7 +6,7 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 
 | Target | Latest | |
 | --- | --- | --- |
-| No known issue loses data or answers wrongly | [4 and 5](../docs/known-issues.md) | **Missed** |
+| No known issue loses data or answers wrongly | [6 and 6](../docs/known-issues.md) | **Missed** |
 | 50 kills and 50 moves of a leader leave no refused time | None, on 3 and on 5 nodes, with [the new rule](evidence-against-labels.md) | Met, on one machine |
 | 10,000 new seeds pass | [About 3,100, over four builds](failing-seeds.md) | Not run |
 | From losing the site until PostgreSQL commits, 30 s | [33 s](checked-reads.md) | **Missed** |
@@ -117,11 +117,11 @@ The first three rows are of [single runs of 15 minutes](../docs/performance/coll
 | Target | Latest | |
 | --- | --- | --- |
 | A standby of 200 groups, under 50 MB/s of real data, is 30 s behind and downloads 1.3 times | [6 s and 1.02 times](../docs/performance/second-site.md), at 15 MB/s of generated rows | Not run at that load |
-| PostgreSQL serves within 60 s of losing the site, also with ten times the data | [20 s from a standby](../docs/performance/second-site.md). [20 to 22 s](first-write.md#what-it-does) on restored disks of 86 and 791 MB, and 24 to 82 on empty ones | Met, but for empty disks |
+| PostgreSQL serves within 60 s of losing the site, also with ten times the data | [20 s from a standby](../docs/performance/second-site.md). [20 to 22 s](first-write.md) on restored disks of 86 and 791 MB, and 24 to 82 on empty ones | Met, but for empty disks |
 | Failing back after 1% has changed downloads 3% | [81%](../docs/performance/second-site.md) | **Missed** |
 | And stops applications for 30 s | [19 s, once](../docs/performance/second-site.md) | Met |
-| A clone of 40 GB takes a write in 5 s | [2.0 to 2.4 s](first-write.md#what-it-does), with 791 MB of data in it | Met |
-| And grows the bucket by under 5% | [23 to 35%](first-write.md#what-it-does) | **Missed** |
+| A clone of 40 GB takes a write in 5 s | [2.0 to 2.4 s](first-write.md), with 791 MB of data in it | Met |
+| And grows the bucket by under 5% | [23 to 35%](first-write.md) | **Missed** |
 | The simulator and real kills leave no standby, fill or mirror torn | [None was, in 575 real faults](../docs/performance/failures.md). [The simulator](../docs/testing.md#the-simulator) draws no mirror, which has unit tests | Met in part |
 | A whole history comes back from a mirror, on MinIO too, and losses are healed | [Tests](../tests/system/test_mirror.py) | Met |
 | A runbook that someone else has followed | Model testers [rehearsed](roll-call.md) and [failed back](restoring-what-differs.md) by earlier forms of [it](../docs/disaster.md) | Met in part |

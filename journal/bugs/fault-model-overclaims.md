@@ -13,7 +13,7 @@ The same page gives a gap for two more pairs of faults that it calls survived: a
 The second was [a bug of its own](store-without-multipart-ships-to-the-wrong-disk.md), and is fixed. The others were not traced again.
 
 Seed 1839 at `bab7cc61` shows the unreadable sector. Two hosts stopped together with their nodes. At 16.95 s one primary could not be read at offset 16,384, and at 16.97 s a write replaced those bytes before they had been compared.
-They may have held the only trace of a lost write, so the moments from the crash until that comparison ended stay unproven. The judge counts no such fault.
+They may have held the only trace of a lost write, so the moments from 16.976 s, where its first copy ended, to 17.152 s stay unproven. That cause is read from the log, and was not confirmed by a change. The judge counts no such fault.
 
 ## What was tried
 

@@ -14,7 +14,10 @@ struct KnownSeed {
 };
 
 inline constexpr std::array kKnownSeeds{
-    KnownSeed{239, "g0@latest (as of 2.731121), restored from the store", "paused-host-costs-its-pause"},
+    KnownSeed{239,
+              "it should be the moment from 3.292187 to 6.599192; v0 was so from 2.729487 to 3.064384; "
+              "v1 was so from 2.729487 to 2.739633; v2 was so from 2.729487 to 4.643742",
+              "paused-host-costs-its-pause"},
     KnownSeed{1839, "g1 refuses the unproven moments from 16.976288", "fault-model-overclaims"},
 };
 

@@ -120,8 +120,8 @@ def test_a_failed_collection_shows_until_one_succeeds_by_itself(lab, surfaces, b
     bucket, began = bucket_of(lab), time.time()
     proofs = [each for each in bucket.objects.all() if each.key.startswith(("owners/", "catalogues/roster/"))]
     kept = {each.key: each.get()["Body"].read() for each in proofs}
-    for each in proofs:
-        each.delete()
+    # All at once, since the nodes put one back for as long as another is left.
+    bucket.delete_objects(Delete={"Objects": [{"Key": key} for key in kept]})
     error = lab.varve("gc", expect=1).stderr
     assert surfaces.show("collection-failing", "not-shipping", began)["detail"] in error
     for key, body in kept.items():
