@@ -50,7 +50,8 @@ def write_pages(host, volume, count):
     client.shutdown()
 
 
-def test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill(lab):
+def test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill(make_lab):
+    lab = make_lab(nodes=2)  # Of three, a starved one hands its log on, and the next downloads too.
     lab.create_group("g")
     lab.primary("g/v").write_bytes(random.Random(0).randbytes(96 * MiB) + bytes(MiB))
     disk = shutil.copyfile(lab.primary("g/v"), lab.dir / "old")

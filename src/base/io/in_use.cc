@@ -177,12 +177,13 @@ std::optional<std::string> UseCheck::objection(const fs::path& path, Others othe
   return unseen;
 }
 
+// A search may outlast the patience, and its user may leave meanwhile. So only one that began later refuses.
 void UseCheck::require_unused(const fs::path& path, Others others) {
-  while (const auto why = objection(path, others)) {
+  for (Instant began = Instant::clock::now(); const auto why = objection(path, others);
+       began = Instant::clock::now()) {
     if (!deadline_ || why->find(kFinisherName) != std::string::npos)
       deadline_ = Instant::clock::now() + kPatience;
-    if (Instant::clock::now() > *deadline_)
-      throw Error(ErrorCode::kExists, "{} is in use: {}", path.string(), *why);
+    if (began > *deadline_) throw Error(ErrorCode::kExists, "{} is in use: {}", path.string(), *why);
     std::this_thread::sleep_for(kPause);
     users_.reset();
   }

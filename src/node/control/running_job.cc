@@ -8,6 +8,14 @@ namespace {
 constexpr Duration kSaveEvery = 1s;
 constexpr Duration kSavedLately = 5s;
 
+// A running job's message is what it waits for, so a failure comes only together with its phase.
+void write_end(JobRecord& record, JobPhase phase, const std::optional<Error>& failure) {
+  record.phase = phase;
+  if (!failure) return;
+  record.error = failure->code();
+  record.message = failure->what();
+}
+
 }  // namespace
 
 std::string running_key(uint64_t id) { return std::string(kRunningJobs) + format_job_id(id); }
@@ -46,20 +54,17 @@ Task<> RunningJob::keep_saving() {
 
 // A success holds whoever runs the job next, so it shows at once. A failure shows only once it is saved.
 Task<> RunningJob::end(JobPhase phase, std::optional<Error> error) {
-  if (error) {
-    has_failed_ = true;
-    record_.error = error->code();
-    record_.message = error->what();
-  } else {
+  failure_ = std::move(error);
+  if (!failure_) {
     record_.phase = phase;
     record_.updated = time_();
   }
   while (!co_await save(phase)) co_await sleep_for(kSaveEvery);
-  record_.phase = phase;
+  write_end(record_, phase, failure_);
 }
 
 bool RunningJob::is_authority() const {
-  return now() - saved_at_ < kSavedLately || (is_decision_saved_ && !has_failed_);
+  return now() - saved_at_ < kSavedLately || (is_decision_saved_ && !failure_);
 }
 
 // Returns false if etcd does not answer.
@@ -74,7 +79,8 @@ Task<bool> RunningJob::save(std::optional<JobPhase> ending) {
       ++record_.saves;
       record_.updated = time_();
       JobRecord saved = record_;
-      saved.phase = ending.value_or(JobPhase::kRunning);
+      saved.phase = JobPhase::kRunning;
+      if (ending) write_end(saved, *ending, failure_);
       KvTransaction transaction{.expect = {{running_key(saved.id), revision_}}};
       transaction.changes.push_back({ending ? ended_key(saved.id) : running_key(saved.id), encode(saved)});
       if (ending) transaction.changes.push_back({running_key(saved.id)});

@@ -57,7 +57,7 @@ class RunningJob {
   IsRevoked is_revoked_;
   Instant saved_at_ = now();
   bool is_decision_saved_ = record_.is_decided;
-  bool has_failed_ = false;
+  std::optional<Error> failure_;
   Semaphore saving_{1};
 };
 
