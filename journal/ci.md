@@ -177,3 +177,20 @@ All on the `dev` build, at a load of 60 to 230. None is a whole `.ci/run`.
 | `a21e946d` | 2,000 seeds | Five: 190, 634, 1082, 1404 and 1663. The third and the last gave a wrong moment |
 | `a21e946d` | Unit tests but for `base` and the clients | Two, which had held only by where logs and jobs were placed. A test's host never vouched. And the status named the upkeep node's trouble only if the collecting node had run a job itself |
 | `ef9e8fc8` | 259 system tests and 38 of the benchmarks' tests, stopped for a whole run | Two: a new benchmark had no short run, and the test of the list of features could not read the new table of routes |
+
+## The second whole run of 0.6.0
+
+At `8dd2e071`, on 32 cores, with 0.5.0 built already. The system tests took 39 minutes, at a load of up to 540, and the idle stages got almost nothing meanwhile. Of them 899 passed, six failed, and one had an error. None gave wrong bytes.
+
+| Failure | Cause | Mend |
+| --- | --- | --- |
+| Two shares of the promise check | Seven restores of some 2,500 ended with "did not answer in time". The nodes had about a quarter of a core each, for 24 restores at once. The other two shares passed, in up to 2,259 s of their 3,000 | The shares run first, with no other system test beside them |
+| A start that waits for a finisher | The search of `/proc` outlasted the second of patience, and the finisher left in its midst. So the start saw a holder without a name, and refused | Only a search that began after the deadline refuses |
+| A rollback exited with 3, not 6 | A failed job showed its message while its phase was still being saved, and the command took that for a job that waits | The message comes with the phase |
+| A leak check's fatal error, twice | Two finishers ended under their splitters' `strace` | A finisher exits at once, so it has no leak check |
+| A second `restore --onto` moved 13 MB, not 0 | A starved leader handed its log on during the first copy. The next stored the rest as references, in packs of under 1 KB, which have no sums | That test has two nodes, where none steps aside |
+| `gc` passed without the bucket's proofs | The test deleted them one by one, and the nodes put the first back | It deletes them in one request |
+
+**Wrong guess:** that a session for each worker would only help. It also gave the shares' restores more weight against their own nodes, and each lab's etcd now answers about 2.4 times the requests. Two earlier whole runs had no timeout of a restore. We did not separate those two causes.
+
+Before that run, the unit tests of the `dev` build showed two tests whose set-up had become untrue, and the 2,000 seeds two failures, which are listed as known.
