@@ -187,8 +187,8 @@ At `8dd2e071`, on 32 cores, with 0.5.0 built already. The system tests took 39 m
 | Two shares of the promise check | Seven restores of some 2,500 ended with "did not answer in time". The nodes had about a quarter of a core each, for 24 restores at once. The other two shares passed, in up to 2,259 s of their 3,000 | The shares run first, with no other system test beside them |
 | A start that waits for a finisher | The search of `/proc` outlasted the second of patience, and the finisher left in its midst. So the start saw a holder without a name, and refused | Only a search that began after the deadline refuses |
 | A rollback exited with 3, not 6 | A failed job showed its message while its phase was still being saved, and the command took that for a job that waits | The message comes with the phase |
-| A leak check's fatal error, twice | Two finishers ended under their splitters' `strace` | A finisher exits at once, so it has no leak check |
-| A second `restore --onto` moved 13 MB, not 0 | A starved leader handed its log on during the first copy. The next stored the rest as references, in packs of under 1 KB, which have no sums | That test has two nodes, where none steps aside |
+| A leak check's fatal error, twice | Two finishers ended under their splitters' `strace` | That test turns the leak check off for what it traces |
+| A second `restore --onto` moved 13 MB, not 0 | A starved leader handed its log on during the first copy. The next stored the rest as references, in packs of under 1 KB, which have no sums | That test has two nodes, where none steps aside. The handover is [a known issue](bugs/handover-in-a-first-copy-loses-its-sums.md) |
 | `gc` passed without the bucket's proofs | The test deleted them one by one, and the nodes put the first back | It deletes them in one request |
 
 **Wrong guess:** that a session for each worker would only help. It also gave the shares' restores more weight against their own nodes, and each lab's etcd now answers about 2.4 times the requests. Two earlier whole runs had no timeout of a restore. We did not separate those two causes.

@@ -876,7 +876,7 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 
 | Change | Checked |
 | --- | --- |
-| `test_a_failed_collection_shows_until_one_succeeds_by_itself` deletes its objects in one request | Not yet checked |
-| `test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill` has two nodes, not three | Not yet checked |
-| The shares of the promise check run before the other system tests, so the machine is less overloaded for both | Not yet checked |
-| The finisher has no leak check at its exit | Not yet checked |
+| `test_a_failed_collection_shows_until_one_succeeds_by_itself` deletes its objects in one request | By a model reader: as strict |
+| `test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill` has two nodes, not three | By a model reader: **looser**, since it avoids the handover that broke it. That is now [a known issue](bugs/handover-in-a-first-copy-loses-its-sums.md), with no test. The reader also found that the store's settings had been dropped, and they are back |
+| The shares of the promise check run before the other system tests | By a model reader: as strict, though the incidental overload is gone |
+| `test_replacing.py` turns the leak check off under `strace` | A model reader proposed this, and rejected a first form that took it from every finisher |

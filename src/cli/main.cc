@@ -1,5 +1,3 @@
-#include <cstdlib>
-
 #include "cli/command.h"
 #include "cli/first_process.h"
 #include "host/splitter/finisher.h"
@@ -8,7 +6,7 @@ int main(int argc, char** argv) {
   constexpr std::string_view kAsFinisher = "--varve-finisher";
   if (argc == 2 && argv[1] == kAsFinisher) {
     varve::splitter::run_finisher();
-    std::_Exit(0);  // It has nothing to flush, and a leak check fails if its splitter is being traced.
+    return 0;
   }
   varve::cli::leave_init_as_first_process();
   varve::splitter::use_finisher({"/proc/self/exe", std::string(kAsFinisher)});

@@ -327,6 +327,7 @@ def test_a_successor_that_dies_at_any_moment(shared_lab):
     stopping = (
         "strace",
         "-Dfqq",
+        "-ELSAN_OPTIONS=detect_leaks=0",  # Its finisher is traced too, and cannot check for leaks then.
         "-P",
         host.log.with_suffix(""),
         "-etrace=flock",

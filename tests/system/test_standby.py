@@ -51,7 +51,7 @@ def write_pages(host, volume, count):
 
 
 def test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill(make_lab):
-    lab = make_lab(nodes=2)  # Of three, a starved one hands its log on, and the next downloads too.
+    lab = make_lab(nodes=2, **QUICK)  # Of three, a starved one hands its log on: see the known issues.
     lab.create_group("g")
     lab.primary("g/v").write_bytes(random.Random(0).randbytes(96 * MiB) + bytes(MiB))
     disk = shutil.copyfile(lab.primary("g/v"), lab.dir / "old")

@@ -177,7 +177,7 @@ std::optional<std::string> UseCheck::objection(const fs::path& path, Others othe
   return unseen;
 }
 
-// A search may outlast the patience, and its user may leave meanwhile. So only one that began later refuses.
+// A search may outlast the patience, and its user may leave meanwhile. So a look must begin late to refuse.
 void UseCheck::require_unused(const fs::path& path, Others others) {
   for (Instant began = Instant::clock::now(); const auto why = objection(path, others);
        began = Instant::clock::now()) {
