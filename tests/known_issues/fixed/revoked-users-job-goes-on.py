@@ -41,4 +41,7 @@ def scenario():
         lab.lab("store", "--store-bandwidth", "400MB/s")
         code = lab.varve("job", "wait", job["id"], check=False).returncode
         is_changed = primary.read_bytes() != present
-        return is_changed, f"the job ends with {code}, and the volume is {'' if is_changed else 'not '}changed"
+        return (
+            is_changed,
+            f"the job ends with {code}, and the volume is {'' if is_changed else 'not '}changed",
+        )
