@@ -194,3 +194,5 @@ At `8dd2e071`, on 32 cores, with 0.5.0 built already. The system tests took 39 m
 **Wrong guess:** that a session for each worker would only help. It also gave the shares' restores more weight against their own nodes, and each lab's etcd now answers about 2.4 times the requests. Two earlier whole runs had no timeout of a restore. We did not separate those two causes.
 
 Before that run, the unit tests of the `dev` build showed two tests whose set-up had become untrue, and the 2,000 seeds two failures, which are listed as known.
+
+The whole run took 70 minutes. The lint failed for one long line, and every other stage passed. After the mends, the five other failed tests and their neighbours passed, and 2 of the four shares had passed by themselves within 16 minutes, and 0 had failed, when that run was stopped.

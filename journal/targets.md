@@ -11,7 +11,7 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 | 10,000 new seeds pass | [About 3,100, over four builds](failing-seeds.md) | Not run |
 | From losing the site until PostgreSQL commits, 30 s | [33 s](checked-reads.md) | **Missed** |
 | A cold release build, 30 CPU minutes | [37](cost-of-correctness.md#the-fixes-of-060) | **Missed** |
-| A whole `.ci/run`, 22 minutes warm and 35 cold | [About an hour, partly warm](ci.md#the-first-whole-run-of-060) | **Missed** |
+| A whole `.ci/run`, 22 minutes warm and 35 cold | [70 minutes, partly warm](ci.md#the-second-whole-run-of-060) | **Missed** |
 | Three runs in a row of the system tests | One | Not run |
 | Adding a volume beside 60 busy ones delays no write by over 50 ms | [Up to 32 ms in one run; 74 and 62 in two more](adding-volumes.md), on a loaded machine | **Missed** |
 | A guest that is protected and released waits at most 1 s, also through a kill of its splitter | [117 ms; 1.03 s with the kill](running-guests.md) | **Missed** |
