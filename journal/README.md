@@ -29,7 +29,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [Wrong answers](#wrong-answers) | 1 | 8 | 11 | 169 |
 | [Access](#access) | 1 | 11 | 0 | 38 |
 | [Hangs and outages](#hangs-and-outages) | 22 | 18 | 3 | 156 |
-| [The rest](#the-rest) | 19 | 7 | 2 | 109 |
+| [The rest](#the-rest) | 20 | 7 | 2 | 109 |
 
 ## Lost data
 
@@ -823,3 +823,4 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [paused-node-shrinks-a-volume-again](bugs/paused-node-shrinks-a-volume-again.md) | [Open](../docs/known-issues.md#the-rest) |
 | [finisher-writes-for-a-long-stopped-splitter](bugs/finisher-writes-for-a-long-stopped-splitter.md) | [Open](../docs/known-issues.md#the-rest) |
 | [handover-in-a-first-copy-loses-its-sums](bugs/handover-in-a-first-copy-loses-its-sums.md) | [Open](../docs/known-issues.md#the-rest) |
+| [joined-stretches-refuse-sound-moments](bugs/joined-stretches-refuse-sound-moments.md) | [Open](../docs/known-issues.md#the-rest) |
