@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab.harness.programs import MiB
+from lab.harness.programs import MiB, wait_until
 
 FAST_STORE = {"store_latency": "1ms-5ms", "store_errors": 0, "store_list_delay": "0s"}
 
@@ -55,3 +55,24 @@ def test_a_deleted_group_stays_deleted_after_an_adoption(make_lab, store_is_down
     for source in ((), ("--from-store", old.kit)):
         new.varve("restore", "--all", "--at", "latest", "--to", to := new.fresh_path("all"), *source)
         assert [path.name for path in to.iterdir()] == ["kept"]
+
+
+def test_a_cluster_stores_no_mark_of_etcd_in_a_bucket_until_it_has_adopted_it(make_lab, bucket_of):
+    old = make_lab(**FAST_STORE)
+    old.create_group("g")
+    old.protect("g/v", size=MiB)
+    old.wait("g", "shipped")
+    lose_site(old)
+    new = make_lab(kit=old.kit)
+    cluster = new.etcd_status("etcd1")["header"]["cluster_id"]
+
+    def marks():
+        return [each for each in bucket_of(old).objects.filter(Prefix="etcd-marks/") if cluster in each.key]
+
+    new.kill("etcd3")
+    new.varve("token")
+    wait_until(lambda: new.json("status")["silent_etcd_members"], "the member to be missed")
+    new.varve("token")
+    assert not marks()
+    new.varve("adopt", "--yes")
+    wait_until(marks, "a mark")

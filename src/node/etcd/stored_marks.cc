@@ -4,6 +4,9 @@
 
 #include <charconv>
 
+#include "node/catalogue/ownership.h"
+#include "stored/catalogue/layout.h"
+
 namespace varve {
 namespace {
 
@@ -110,6 +113,12 @@ Task<> StoredMarks::keep_listing() {
   }
 }
 
+// One that this cluster has yet to adopt may be a live site's, whose own pointer must stay.
+Task<bool> StoredMarks::is_another_clusters_bucket() {
+  if ((co_await load<Owner>(etcd_, std::string(kOwnerKey))).value.has_had_bucket()) co_return false;
+  co_return (co_await bucket_.store.get(label_key(0), Urgency::kMetadata)).has_value();
+}
+
 // A silent member is waited for only once. The calls go on, since cancelling them costs their connections.
 Task<bool> StoredMarks::does_every_member_answer() {
   const Promise<bool> answer;
@@ -139,6 +148,8 @@ Task<> StoredMarks::point_to(std::string key) {
 
 Task<> StoredMarks::store_newest() {
   while (!unsafe_) co_await changed_.wait();
+  while (!may_store_ && co_await is_another_clusters_bucket()) co_await sleep_for(kShortestPause);
+  may_store_ = true;
   const EtcdMark mark = *unsafe_;
   if (!co_await does_every_member_answer()) {
     const std::string key = key_of(mark);

@@ -2,6 +2,7 @@
 //
 // One old disk cannot lose a change that every member has, so a node stores its mark only while one lacks it.
 // No commit waits for that. An object is empty: its key has the mark, and a tag that only nodes can make.
+// None is stored in another cluster's bucket before that has been adopted.
 // Listings may be late, so the last such key is also the content of one object, which every node overwrites.
 #pragma once
 
@@ -36,6 +37,7 @@ class StoredMarks {
   Task<> read_part(bool is_listing);
   Task<> keep_listing();
   Task<> point_to(std::string key);
+  Task<bool> is_another_clusters_bucket();
   Task<bool> does_every_member_answer();
   Task<> store_newest();
   Task<> remove(std::vector<std::string> keys);
@@ -43,6 +45,7 @@ class StoredMarks {
   Bucket bucket_;
   Etcd& etcd_;
   std::optional<EtcdMark> unsafe_;  // Neither the bucket nor every member is known to have it.
+  bool may_store_ = false;
   bool does_a_member_lag_ = false;
   std::vector<EtcdMark> listed_;
   std::optional<EtcdMark> pointed_to_;
