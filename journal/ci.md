@@ -196,3 +196,18 @@ At `8dd2e071`, on 32 cores, with 0.5.0 built already. The system tests took 39 m
 Before that run, the unit tests of the `dev` build showed two tests whose set-up had become untrue, and the 2,000 seeds two failures, which are listed as known.
 
 The whole run took 70 minutes. The lint failed for one long line, and every other stage passed. After the mends, the five other failed tests and their neighbours passed, and 2 of the four shares had passed by themselves within 16 minutes, and 0 had failed, when that run was stopped.
+
+## CI's own run of `d11dc2fb`
+
+It took 63 minutes, with the shares first. Two of 957 system tests failed, and nothing else.
+
+| Failure | Cause | Mend |
+| --- | --- | --- |
+| A refused adoption had changed the bucket | The product's fault. A member of the new cluster's etcd took over 250 ms to answer, so a node stored its mark, in a bucket that was not its own. Beside a live site that would have overwritten the site's pointer to its newest mark | A cluster stores no mark in a bucket that has another's label, until it has adopted it |
+| A live journal of ext4 changed during `varve mount` | The test's fault. Another test's new mount namespace held a copy of the live mount, so the unmount took effect only when that ended. Three commands reproduce it. Showing the difference of 8 MiB then took pytest 15 minutes | Each worker has a mount namespace of its own |
+
+Three tests had each guarded against that last kind by unmounting others' disks, and ten more that make a namespace had not.
+
+**Wrong first try:** to store marks only once the cluster has labelled the bucket. A new cluster whose keeper is dead labels nothing, and would have stored none.
+
+The system tests now have 12 workers on 32 cores, where they had 16. The run is bound by the processor, and the idle stages take what these leave.

@@ -26,6 +26,8 @@ from lab.harness.estate import Lab
 from lab.harness.exports import free_port
 from lab.harness.programs import BIN, VARVE_LAB, Background, run, wait_until
 
+CLONE_NEWNS = 0x20000
+
 os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}"
 # Under nohup or in the background, the programs would ignore these too. Python's own call works only in the
 # main thread, which a worker of xdist sometimes is not.
@@ -37,6 +39,11 @@ for ignored in (signal.SIGHUP, signal.SIGINT):
 # one session, all the workers' splitters, loads and restores together would count for as much as one etcd.
 if "PYTEST_XDIST_WORKER" in os.environ and os.getpgid(0) != os.getpid():
     os.setsid()
+
+# A new mount namespace copies every mount, and keeps its file system in use. So one test's namespace would
+# put off another's unmount. Only this thread moves, with all that it starts.
+if os.geteuid() == 0 and ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+    run("mount", "--make-rprivate", "/")
 
 # Each takes one worker for three minutes or more.
 SLOW_FILES = {
