@@ -34,6 +34,7 @@ from lab.harness.programs import MiB
 
 PEAK = 5  # times the mean
 RUN_MS = 1000
+SHAPE = {"volume_skew": 0.7, "skew": 0.3, "sequential": 0.3, "dependent": 0.2}
 
 
 def lumpy_schedule(mean: float, seconds: int, rng: random.Random) -> str:
@@ -48,10 +49,9 @@ def lumpy_schedule(mean: float, seconds: int, rng: random.Random) -> str:
 
 def start_loads(lab: Lab, hosts: list[NbdServer], bulky: list[str], args: argparse.Namespace) -> list[Load]:
     """The first is the one whose latency counts."""
-    shape = {"data": args.data, "volume_skew": 0.7, "skew": 0.3, "sequential": 0.3, "dependent": 0.2}
     rate = args.rate // 2 if bulky else args.rate
     pace = {"rate": f"{rate}MB/s", "duration": f"{args.seconds}s", "threads": args.threads}
-    loads = [lab.load(*hosts, volumes="g", **pace, **shape)]
+    loads = [lab.load(*hosts, volumes="g", data=args.data, **pace, **SHAPE)]
     for group in bulky:
         schedule = lumpy_schedule(rate / len(bulky), args.seconds, random.Random())
         loads.append(

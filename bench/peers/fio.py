@@ -17,6 +17,7 @@ class Job:
 JOBS = {
     "rand4k": Job(("rw=randwrite", "bs=4k", "iodepth=1")),
     "commit8k": Job(("rw=randwrite", "bs=8k", "iodepth=1", "fsync=1")),
+    "commit8k-log": Job(("rw=write", "bs=8k", "iodepth=1", "fsync=1")),
     "commit8k-eight": Job(("rw=randwrite", "bs=8k", "iodepth=1", "fsync=1", "numjobs=8")),
     "deep8k": Job(("rw=randwrite", "bs=8k", "iodepth=32")),
     "zipf8k": Job(("rw=randwrite", "bs=8k", "iodepth=16", "random_distribution=zipf:1.1"), volumes=4),

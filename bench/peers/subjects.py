@@ -30,6 +30,9 @@ class Served:
     pids: list[int] = field(default_factory=list)  # whose CPU counts
     drain: Callable[[], None] = lambda: None  # work that the writes left behind, whose CPU counts too
     verify: Callable[[], None] = lambda: None
+    host_pids: list[int] = field(default_factory=list)  # these three are for CPU by party
+    node_pids: list[int] = field(default_factory=list)
+    etcd_pids: list[int] = field(default_factory=list)
 
 
 def prefill(path: Path, size: int, with_content: bool = False) -> None:
@@ -132,21 +135,33 @@ def varve(setting: Setting, one_group: bool = False, splitter_each: bool = False
     for volume in volumes:
         prefill(lab.primary(volume), VOLUME_SIZE, setting.with_content)
     hosts = [lab.protect(volume) for volume in volumes] if splitter_each else [lab.protect(*volumes)]
+    return serve_groups(lab, hosts)
+
+
+def serve_groups(lab: Lab, hosts: list[NbdServer]) -> Served:
+    """Returns once the first copies are in the store."""
+    volumes = [volume for host in hosts for volume in host.volumes]
+    groups = sorted({volume.split("/")[0] for volume in volumes})
+
+    def for_each_group(work: Callable[[str], None]) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(work, groups))
 
     def drain() -> None:
-        with ThreadPoolExecutor() as waits:
-            list(waits.map(lambda group: lab.wait(group, "shipped"), groups))
+        for_each_group(lambda group: lab.wait(group, "shipped"))
 
-    def verify() -> None:
-        restored = {group: lab.restore(f"{group}@latest", from_store=True) for group in groups}
+    def compare(group: str) -> None:
+        restored = lab.restore(f"{group}@latest", from_store=True)
         for volume in volumes:
-            group, name = volume.split("/")
-            run("cmp", restored[group] / f"{name}.img", lab.primary(volume))
+            if volume.startswith(f"{group}/"):
+                run("cmp", restored / f"{volume.split('/')[1]}.img", lab.primary(volume))
 
+    for_each_group(lambda group: lab.wait(group, "protected"))
     drain()
+    host_pids = [host.pid for host in hosts]
     servers = [process["pid"] for process in lab.processes() if process["role"] != "store"]
     uris = [uri for host in hosts for uri in host.uris()]
-    return Served(uris, [*(host.pid for host in hosts), *servers], drain, verify)
+    return Served(uris, host_pids + servers, drain, lambda: for_each_group(compare), host_pids)
 
 
 def disk(setting: Setting) -> Served:

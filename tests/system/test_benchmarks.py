@@ -35,6 +35,9 @@ SHORT_RUNS = [
     "failover --each 1 --calm 1 --rate 1MB/s",
     "features --sizes small --runs 1 --store-latency 2ms-10ms",
     "first_read --writes 2000 --moments 1",
+    "floor --jobs commit8k-log steady --subjects floor --one-disk --shared-cores --rounds 1 --seconds 0.5 "
+    "--warm-up 0 --journal-size 64MiB --volume-size 8 --steady-seconds 1 --rate 2 --nodes 3 --groups 2 "
+    "--hosts 2",
     "grey processor --nodes 3 --groups 4 --hosts 2 --rate 0.5MB/s --calm 1 --seconds 2",
     "lag --rounds 1",
     "large_estate --nodes 3 --groups 5 --volumes 2 --rate 0.2MB/s --seconds 1",
@@ -109,6 +112,12 @@ def test_a_scorecard_tells_wrong_data_from_a_missed_speed(errors, capsys):
     score.add("wait", 2, most=1)
     score.add_errors("wrong restores", errors)
     assert (WRONG in capsys.readouterr().out) == bool(errors)
+
+
+def test_a_sync_on_a_disk_of_its_own_takes_its_time():
+    timing = "import os, time; began = time.monotonic(); os.fdatasync(0); print(time.monotonic() - began)"
+    slowed = {"LD_PRELOAD": str(BIN / "own-disks.so"), "OWN_DISKS_SYNC_US": "200000"}
+    assert float(run(sys.executable, "-c", timing, env=slowed).stdout) >= 0.2
 
 
 def test_the_reducer_alone(captures):
