@@ -46,6 +46,7 @@ struct Catalogue {
   bool later_is_damaged = false;    // Or may be lost. Its points are exact all the same.
   std::vector<Outage> spoiled;      // The stretches in which known damage spoils some or all points.
   std::vector<Thinning> thinnings;  // Oldest first. A lost list of points is worked out from them.
+  Calendar calendar;                // By which they have parted days, weeks, months and years.
 
   const Bookmark* find_bookmark(std::string_view name) const;
 };

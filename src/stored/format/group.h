@@ -11,10 +11,11 @@ namespace varve {
 
 enum class OverloadPolicy : uint8_t { kSlow, kGap };
 
-// One point in each `every`, for as long as `span`.
+// One point in each `every`, for as long as `span`: the first, or by the calendar the last.
 struct RetentionTier {
   Duration every{};
   Duration span{};
+  bool by_calendar = false;  // Then `every` is a day, a week, or the mean length of a month or of a year.
   bool operator==(const RetentionTier&) const = default;
 };
 
@@ -34,7 +35,21 @@ struct GroupPolicy {
   // see journal/bugs/scheduled-bookmarks-fail-in-silence.md.
   Duration bookmark_every{};
   bool bookmark_freezes = false;  // See above, and Config::hooks.
+  std::string time_zone = "UTC";  // Of the calendar's tiers, such as Europe/Berlin.
   bool operator==(const GroupPolicy&) const = default;
+};
+
+struct ZoneOffset {
+  Timestamp since;
+  Duration offset{};  // Ahead of UTC.
+  bool operator==(const ZoneOffset&) const = default;
+};
+
+// A group's local time, as its thinnings have found it. It only grows, so a period that has ended stays where
+// it is, whatever the policy's zone and a node's rules for that say later. See stored/timeline/calendar.h.
+struct Calendar {
+  std::vector<ZoneOffset> offsets;  // In order. The first holds for earlier times too. None means UTC.
+  Timestamp known_until;
 };
 
 struct GroupInfo {
