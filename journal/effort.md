@@ -83,6 +83,18 @@ The batch class at niceness 19, with slices of 0.1 ms for the loop, gave a p99 o
 with staying, nodes timed out 11 times and new splitters went on alone 6 times; without it, and before the lanes, never. The load was then 400, so all nine tests still failed, by long waits. The likely cause is that a thread of the idle class now held the pool's mutex, which the loop takes too.
 The small program had no crowded machine. So giving way still costs about 9%. A queue that the loop can fill without a lock might make staying safe.
 
+**Offers were later cut to one in 2 ms.** `reducer-bench` on the mix of the burst, with its jobs in the idle class as a node's are, twice each, side by side on three cores each of an idle machine:
+
+| | CPU s/GB |
+| --- | --- |
+| An offer every 0.5 ms | 26.3, 27.2 |
+| **Every 2 ms** | 24.2, 24.9 |
+| No idle class | 24.8, 24.7 |
+| That, with jemalloc's `thp:always` | 24.1, 24.8 |
+
+So nearly all of the cost was the offers. By the table above the loop's p99 rises by 0.6 ms while every core is busy, when a quiet group's is over 10 ms for other reasons. That was not measured again in a node.
+Huge pages for the allocator gained nothing that these runs can show, and would round every idle node's memory up. They were left out.
+
 ## I/O, the loop and the allocator
 
 At 381 MB/s, the leader's threads other than the compute pool take 2.8 s/GB, and the follower 1.5. In the pool the kernel takes 1.9, and copies and the allocator 1.3. That is 7.5, against a floor of 5.

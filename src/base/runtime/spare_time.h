@@ -20,7 +20,7 @@ namespace varve {
 class SpareTime {
  public:
   // A loop may wait this long for the core. Each offer costs the job some microseconds.
-  static constexpr Duration kUsualOffers = 500us;
+  static constexpr Duration kUsualOffers = 2ms;
   static constexpr Duration kEagerOffers = 100us;
 
   SpareTime();
