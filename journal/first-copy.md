@@ -32,3 +32,14 @@ So a host with 3,072 volumes and a limit of 20,000 no longer started. Each read 
 | One watch on the volume for the whole copy | After 50,000 scattered writes it forgets everything, the first trim too. A new one each second loses only that second |
 | Clean every granule that a write covers | Random writes would cut the copy into many small reads |
 | Ask a device for its holes | Linux has no such call for block devices |
+
+## Thin images with scattered blocks
+
+A lone block of 4 KiB cost a read of 256 KiB, and 64 KiB were sent for it and charged to `--copy-rate`. Zeros are now looked for in units of 4 KiB, and a block with a long hole behind it is read alone.
+
+| 64 blocks of 4 KiB | Sent before, by arithmetic | Sent now | Read before, by arithmetic | Read now |
+| --- | --- | --- | --- | --- |
+| One in each 512 KiB | 4 MiB | 256 KiB | 16 MiB | Under 1 MiB, with the samples of a start |
+| One in each 32 KiB | 2 MiB | 256 KiB | 2 MiB | The same |
+
+Runs of zeros under 16 KiB stay in their write: a record costs more in the journal and the timeline than the reducer's step for them. Extents that lie close together still share a read, since reading a hole costs no I/O, and asking for each extent costs a trip to a thread.

@@ -6,7 +6,8 @@ namespace varve::splitter {
 namespace {
 
 constexpr uint64_t kPiece = 256 * kKiB;
-constexpr uint64_t kZeroUnit = 64 * kKiB;
+constexpr uint64_t kZeroUnit = 4 * kKiB;
+constexpr uint64_t kLeastZeros = 16 * kKiB;  // Fewer stay in a write, since each record has a cost.
 constexpr uint64_t kAllWindows = 16 * kMiB;
 constexpr Duration kBurst = 20ms;
 constexpr Duration kBetweenSweeps = 1s;
@@ -20,6 +21,25 @@ Duration time_for(uint64_t bytes, uint64_t rate) {
 
 void require_whole(const WritePath::Watch& watch) {
   if (watch.overflowed()) throw Error(ErrorCode::kFailed, "the primary is too slow to be read");
+}
+
+// The parts of `content` that are sent as writes.
+std::vector<Range> data_in(ByteView content) {
+  std::vector<Range> data;
+  const Range whole{0, content.size()};
+  for (Range unit; !(unit = whole.within({unit.end(), kZeroUnit})).empty();) {
+    if (is_all_zero(content.subspan(unit.offset, unit.length))) continue;
+    const uint64_t done = data.empty() ? 0 : data.back().end();
+    const Range more = unit.offset - done < kLeastZeros ? Range::between(done, unit.end()) : unit;
+    if (!data.empty() && more.offset == done && data.back().length + more.length <= kPiece) {
+      data.back().length += more.length;
+    } else {
+      data.push_back(more);
+    }
+  }
+  if (!data.empty() && whole.end() - data.back().end() < kLeastZeros)
+    data.back() = Range::between(data.back().offset, whole.end());
+  return data;
 }
 
 }  // namespace
@@ -123,15 +143,18 @@ Task<uint64_t> Copier::copy_run(Range run) {
 // History may hold another primary's data in a hole, so holes are sent too: each as one small record.
 Task<> Copier::copy_holes(Range rest, uint64_t& reached, uint64_t& data_until) {
   const WritePath::Watch watch(path_, rest);
-  const std::vector<nbd::Extent> extents = co_await primary_.extents(rest, 2);
+  const std::vector<nbd::Extent> extents = co_await primary_.extents(rest, 3);
   require_whole(watch);
-  for (const nbd::Extent& extent : extents) {
-    if (!extent.is_hole) {
-      data_until = std::min(rest.end(), reached + std::max(extent.length, kPiece));
+  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
+    if (!extent->is_hole) {
+      // Extents that lie close together share a read.
+      const auto next = extent + 1;
+      const bool is_alone = next != extents.end() && next->is_hole && extent->length + next->length >= kPiece;
+      data_until = std::min(rest.end(), reached + std::max(extent->length, is_alone ? 0 : kPiece));
       co_return;
     }
-    append_zeros(watch, {reached, extent.length});
-    reached += extent.length;
+    append_zeros(watch, {reached, extent->length});
+    reached += extent->length;
   }
 }
 
@@ -149,27 +172,19 @@ Task<std::optional<uint64_t>> Copier::copy_piece(Range piece) {
     co_return std::nullopt;
   }
   require_whole(watch);
-  const auto is_zeros_at = [&](size_t at) {
-    return is_all_zero(content.view().subspan(at, std::min(kZeroUnit, content.size() - at)));
-  };
   uint64_t sent = 0;
-  for (size_t begin = 0, end = 0; begin < content.size(); begin = end) {
-    const bool zeros = is_zeros_at(begin);
-    do {
-      end = std::min(end + kZeroUnit, content.size());
-    } while (end < content.size() && is_zeros_at(end) == zeros && (zeros || end - begin < kPiece));
-    const Range alike{piece.offset + begin, end - begin};
-    if (zeros) {
-      append_zeros(watch, alike);
-      continue;
-    }
-    for (const Range& part : watch.untouched_parts(alike)) {
+  uint64_t done = piece.offset;
+  for (Range found : data_in(content)) {
+    found.offset += piece.offset;
+    append_zeros(watch, Range::between(std::exchange(done, found.end()), found.offset));
+    for (const Range& part : watch.untouched_parts(found)) {
       const Bytes data = content.slice(part.offset - piece.offset, part.length);
-      // A slice would keep all of a long read in memory until it is saved.
-      append(make_write(part.offset, piece.length > kPiece ? Bytes::copy_of(data) : data));
+      // A slice would keep all that was read in memory until it is saved.
+      append(make_write(part.offset, 2 * part.length < piece.length ? Bytes::copy_of(data) : data));
       sent += part.length;
     }
   }
+  append_zeros(watch, Range::between(done, piece.end()));
   co_return sent;
 }
 

@@ -68,6 +68,23 @@ TEST(FirstCopy, ZerosThatAreNoHolesAreNotCharged) {
   });
 }
 
+TEST(FirstCopy, OfScatteredBlocksReadsAndSendsOnlyThose) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  constexpr uint64_t kBlock = 4 * kKiB;
+  for (const uint64_t gap : {32 * kKiB, 512 * kKiB}) {
+    simulate([&](Estate& estate) -> Task<> {
+      const uint64_t blocks = 64;
+      TestHost host(estate, kSize);
+      for (uint64_t block = 0; block < blocks; ++block)
+        host.primary->tamper(make_write(kMiB / 4 + (block * gap), estate.noise(kBlock)));
+      co_await host.protect();
+      EXPECT_EQ((co_await estate.state()).bytes, blocks * kBlock);
+      if (gap > 256 * kKiB) EXPECT_LT(host.primary->bytes_read, 4 * blocks * kBlock);
+      co_await host.expect_mirrored();
+    });
+  }
+}
+
 TEST(FirstCopy, DoesNotReadWhatTheHostHasTrimmed) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate, 16 * kMiB);
