@@ -43,3 +43,29 @@ Folds cost most, since each is refolded once more. The other checks were not mea
 Each catch is logged, counted, and shown by `status` as `mistake-caught`. The simulated world fails a run in which one was counted, but only after all its other judges have passed. So a planted bug that fails with that message has lost nothing.
 
 Seven bugs are planted behind the nets. The five in the reducer and the timeline each failed at least two of the first six seeds, all with that message. So did the one in hollowing, in a unit test. The one in a rebuild fails the check that asked for it, before anything is stored.
+
+## Folds in a burst
+
+The runs above said little about the mix of the burst, where a third of the bytes are folds. In a profile of the reducer on that mix the predictors and their writers were a quarter of all samples, and half of that was the second refolding.
+
+Each part of a fold is refolded with a reader's code when it is made, and compared with the host's bytes. The second time can find only three more things: that the fold's content was stored wrongly, that pieces name the wrong bytes of it, and that its parts do not make a whole, as when a predictor keeps something from one part to the next.
+
+| Option | |
+| --- | --- |
+| Skip folded pieces in a burst | Blind to the first two, which are the matcher's and the likeliest |
+| Drop the first refolding | It is also how the writer learns that a block needs no corrections, so nothing is saved |
+| Take the host's bytes for a fold's | Blind to the second |
+| **Keep what the first refolding gave, under a checksum of the content, and look it up by the content that is read back** | Built, as `ProvedFolds`. It finds the first two. The third is a fault of the code and not of one write, so a sample finds it |
+
+A node that has one batch under way still refolds everything. One with more refolds a frame in 16.
+
+`reducer-bench` on 6.0 GB of the mix, at effort 3 with five batches in flight, twice each, side by side on three cores each of an idle machine:
+
+| | CPU s/GB |
+| --- | --- |
+| Every frame is refolded | 28.0, 29.0 |
+| One in 16 | 24.8, 24.7 |
+
+It holds the folds' bytes once more until their batch is read back, which is about a third of a batch.
+
+Reading whole writes through `PackReader` with spare cores was weighed again, and not built. It needs the bases in their stored form, which is the first option of the first table.

@@ -167,4 +167,10 @@ std::vector<Recipe> Batch::recipes() const {
   return recipes;
 }
 
+fold::ProvedFolds Batch::proved_folds() const {
+  fold::ProvedFolds proved;
+  for (const BatchFold& fold : folds_) proved.add(fold.unfolded);
+  return proved;
+}
+
 }  // namespace varve

@@ -35,6 +35,8 @@ class Batch {
   // One for each write. Needs every lane built.
   std::vector<Recipe> recipes() const;
 
+  fold::ProvedFolds proved_folds() const;
+
  private:
   friend class BatchLane;
 

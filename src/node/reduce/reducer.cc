@@ -35,6 +35,10 @@ constexpr size_t kSlicesInJob = 256;
 
 constexpr Duration kPlainAfterMistake = 1min;
 
+// Each part of a fold was refolded when it was made. Refolding the whole again costs as much, so a node that
+// is behind does that in one frame of so many. See journal/reading-back.md.
+constexpr uint64_t kFramesForRefolding = 16;
+
 }  // namespace
 
 // Batches are scanned side by side. They take turns to be looked up, and again to have their bases recalled.
@@ -62,6 +66,7 @@ class Reducer::Pipeline {
     const Instant written = now() - lag;
     Call call{.number = ++last_call_, .waits_until = now() + patience - lag};
     std::vector<std::vector<BuiltFrame>> packs;
+    fold::ProvedFolds proved;
     Reduced reduced{.announcement = {runtime().random()}};
     Defer abandon([&] {
       for (const PackId pack : call.unreturned) forget(pack);
@@ -98,6 +103,7 @@ class Reducer::Pipeline {
           reduced.leans_on.merge(work.lane.packs());
         }
         lanes.clear();
+        proved = batch->proved_folds();
         reduced.recipes = std::exchange(batch, nullptr)->recipes();
       });
     }
@@ -111,10 +117,11 @@ class Reducer::Pipeline {
       std::vector<CachedBases> bases;
       for (BuiltFrame& built : packs[i]) bases.push_back(std::exchange(built.cached_bases, {}).value());
       co_await seal(packs[i], reduced.packs[i]);
-      if (!co_await reads_back(reduced.packs[i], reduced.recipes, bases)) reduced.is_wrong = true;
+      if (!co_await reads_back(reduced.packs[i], reduced.recipes, bases, proved)) reduced.is_wrong = true;
       co_await offload(Pool::kBrief,
                        [&] { bases.clear(); });  // The last ends the view, and frees what has left.
     });
+    co_await offload(Pool::kBrief, [&] { proved = {}; });
     for (const PackId own : std::exchange(call.unreturned, {})) reduced.leans_on.erase(own);
     reduced.announcement.leans_on = reduced.leans_on;
     co_return reduced;
@@ -386,7 +393,7 @@ class Reducer::Pipeline {
   }
 
   Task<bool> reads_back(const NewPack& pack, const std::vector<Recipe>& recipes,
-                        const std::vector<CachedBases>& bases) {
+                        const std::vector<CachedBases>& bases, const fold::ProvedFolds& proved) {
     try {
       std::vector<std::vector<Piece>> by_frame;
       const UnsentPack unsent = co_await offload(Pool::kCompute, [&] {
@@ -401,7 +408,10 @@ class Reducer::Pipeline {
       if (by_frame.size() != bases.size()) throw PackError(pack.id, "it has other frames than were built");
       co_await parallel_for(bases.size(), options_.cores, [&](size_t i) -> Task<> {
         const auto turn = co_await sealing_.acquire();
-        co_await offload(Pool::kCompute, [&] { unsent.require_pieces(i, by_frame[i], std::cref(bases[i])); });
+        const bool refolds = unread_.size() == 1 || frames_read_behind_++ % kFramesForRefolding == 0;
+        co_await offload(Pool::kCompute, [&] {
+          unsent.require_pieces(i, by_frame[i], std::cref(bases[i]), refolds ? nullptr : &proved);
+        });
       });
     } catch (const Error& error) {
       report_mistake(fmt::format("a new pack does not read back: {}", error.what()));
@@ -430,6 +440,7 @@ class Reducer::Pipeline {
   uint64_t last_looked_up_ = 0;
   std::list<Call*> calls_;     // Those that are not yet matched, oldest first.
   std::set<uint64_t> unread_;  // Those whose packs are not yet read back.
+  uint64_t frames_read_behind_ = 0;
   Instant plain_until_ = Instant::min();
   Signal turn_changed_;
   Semaphore entering_{1};

@@ -95,6 +95,15 @@ Output refold(ByteView content, uint32_t text_length, uint32_t length, Predictor
   return out;
 }
 
+void ProvedFolds::add(const Unfolded& fold) { refolded_.emplace(fold.checksum, fold.refolded); }
+
+ByteView ProvedFolds::refold(ByteView content, uint32_t text_length, uint32_t length) const {
+  const auto found = refolded_.find(checksum(content, text_length));
+  if (found == refolded_.end() || found->second.size() != length)
+    throw Error(ErrorCode::kDamaged, "a fold is not as it was made");
+  return found->second;
+}
+
 // Each variant is given up at its first few mistakes. If all are, the one that got furthest is taken.
 bool FoldWriter::predict(const Part& part) {
   const Scheme scheme = part.scheme;
@@ -148,7 +157,7 @@ bool FoldWriter::try_part(const Part& part) {
   work_ += codec.work_to_begin + (reached * codec.work_per_byte);
   if (comes_back) {
     hints_.put_bytes(own_hints_.view());
-    length_ += rewritten_.size();
+    append(refolded_, rewritten_);
   } else {
     text_.resize(before);
   }
@@ -211,7 +220,8 @@ bool FoldWriter::add_deflate(ByteView bytes, std::span<const DeflateBlock> block
 Unfolded FoldWriter::finish() {
   Buffer content(content_size());
   copy_bytes(hints_.view(), copy_bytes(text_, content.data()));
-  Unfolded fold{content.share(), static_cast<uint32_t>(text_.size()), length_};
+  Unfolded fold{content.share(), static_cast<uint32_t>(text_.size()), static_cast<uint32_t>(refolded_.size()),
+                Bytes::copy_of(refolded_), checksum(content.span(), text_.size())};
   discard();
   return fold;
 }
@@ -219,7 +229,7 @@ Unfolded FoldWriter::finish() {
 void FoldWriter::discard() {
   text_.clear();
   hints_.clear();
-  length_ = 0;
+  refolded_.clear();
 }
 
 uint64_t FoldWriter::work() const { return work_ + (predictors_.comparisons() * kWorkPerComparison); }

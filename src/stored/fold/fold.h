@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <unordered_map>
 
 #include "stored/fold/deflate.h"
 #include "stored/fold/predictor.h"
@@ -30,7 +31,21 @@ Output refold(ByteView content, uint32_t text_length, uint32_t length, Predictor
 struct Unfolded {
   Bytes content;
   uint32_t text_length = 0;
-  uint32_t length = 0;  // Of the host's bytes.
+  uint32_t length = 0;    // Of the host's bytes.
+  Bytes refolded;         // Those, as a reader's code has made them of each part.
+  uint64_t checksum = 0;  // Of the content and the text's length.
+};
+
+// Gives what refold() would, for folds that a FoldWriter has just made, without running the predictors again.
+class ProvedFolds {
+ public:
+  void add(const Unfolded& fold);
+
+  // Throws kDamaged unless just such a fold was added.
+  ByteView refold(ByteView content, uint32_t text_length, uint32_t length) const;
+
+ private:
+  std::unordered_map<uint64_t, Bytes> refolded_;
 };
 
 // Makes one fold after another. Each part is refolded as a reader would, and compared with the host's bytes.
@@ -73,7 +88,7 @@ class FoldWriter {
   std::array<int, kSchemes> flawed_lately_{};                 // Blocks in a row that needed corrections.
   Output text_;
   VarintWriter hints_;
-  uint32_t length_ = 0;
+  Output refolded_;
 
   // Of the part that is being added.
   VarintWriter corrections_;

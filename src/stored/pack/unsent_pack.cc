@@ -8,8 +8,18 @@ namespace {
 // Pieces that share a fold are best read together.
 constexpr size_t kBytesInRound = 4 * kMiB;
 
+// As refold_into().
+void fill_from(const fold::ProvedFolds& proved, auto first, auto last, const uint8_t* content) {
+  for (const auto& [fold, fragments] : std::ranges::subrange(first, last)) {
+    const ByteView bytes = proved.refold({content, fold.content_length}, fold.text_length, fold.length);
+    for (const FrameFragment& fragment : fragments)
+      copy_bytes(bytes.subspan(fragment.offset, fragment.length), fragment.out);
+    content += fold.content_length;
+  }
+}
+
 void read_round(const FrameEntry& entry, FrameView frame, std::span<const Piece> pieces,
-                const ReadBase& read_base, uint8_t* out) {
+                const ReadBase& read_base, const fold::ProvedFolds* proved, uint8_t* out) {
   const PackId pack = entry.content.pack;
   const auto on_base = [&](const Step& step, const FrameFragment& part) {
     if (!read_base) throw PackError(pack, "it copies from a base, and should have none");
@@ -31,7 +41,8 @@ void read_round(const FrameEntry& entry, FrameView frame, std::span<const Piece>
       const FrameFragment whole{content, next->first.content_start, next->first.content_length, 0, 0, true};
       resolve_steps(pack, frame, whole, on_base, by_fold);
     }
-    refold_into(pack, by_fold.begin(), last, contents.data());
+    proved != nullptr ? fill_from(*proved, by_fold.begin(), last, contents.data())
+                      : refold_into(pack, by_fold.begin(), last, contents.data());
     by_fold.erase(by_fold.begin(), last);
   }
 }
@@ -67,15 +78,15 @@ std::vector<std::vector<Piece>> UnsentPack::sort_by_frame(std::vector<Piece> pie
   return by_frame;
 }
 
-void UnsentPack::require_pieces(size_t frame, std::span<const Piece> pieces,
-                                const ReadBase& read_base) const {
+void UnsentPack::require_pieces(size_t frame, std::span<const Piece> pieces, const ReadBase& read_base,
+                                const fold::ProvedFolds* proved) const {
   const Frame opened = open(frame);
   while (!pieces.empty()) {
     size_t count = 0;
     size_t size = 0;
     while (count < pieces.size() && size < kBytesInRound) size += pieces[count++].length;
     Buffer contents(size);
-    read_round(frames()[frame], opened.view(), pieces.first(count), read_base, contents.data());
+    read_round(frames()[frame], opened.view(), pieces.first(count), read_base, proved, contents.data());
     ByteView rest = contents.span();
     for (const Piece& piece : pieces.first(count)) {
       if (piece_checksum(rest.first(piece.length)) != piece.checksum)

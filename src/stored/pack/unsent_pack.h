@@ -9,6 +9,10 @@
 
 namespace varve {
 
+namespace fold {
+class ProvedFolds;
+}
+
 // Fills `out` with the bytes that a step copies from `base`.
 using ReadBase = std::function<void(PackRange base, const Step& step, uint8_t* out)>;
 
@@ -23,8 +27,10 @@ class UnsentPack {
   // The pieces of each frame.
   std::vector<std::vector<Piece>> sort_by_frame(std::vector<Piece> pieces) const;
 
-  // Compares each with its checksum. A frame that has no bases needs no `read_base`.
-  void require_pieces(size_t frame, std::span<const Piece> pieces, const ReadBase& read_base = {}) const;
+  // Compares each with its checksum. A frame that has no bases needs no `read_base`. With `proved`, each
+  // fold must be one of those, and is not made again.
+  void require_pieces(size_t frame, std::span<const Piece> pieces, const ReadBase& read_base = {},
+                      const fold::ProvedFolds* proved = nullptr) const;
 
  private:
   Key key_;

@@ -1,3 +1,4 @@
+#include "base/runtime/scope.h"
 #include "encoders.h"
 #include "estate.h"
 #include "node/collect/hollow.h"
@@ -74,6 +75,36 @@ TEST_P(EachKind, ComesBackExactlyHoweverItIsDamagedAndRewritten) {
       writes.back().is_refresh = round == 3;
       co_await expect_exact_from_what_it_names(co_await ship(*node, writes));
     }
+  });
+}
+
+TEST_P(EachKind, StandsInForRefoldingOnlyAsItWasMade) {
+  world_.run([&]() -> Task<> {
+    const std::vector<HostWrite> writes = writes_of(file_, 0, kMiB);
+    const std::vector<FoundFold> found = co_await Unfolder(64 * kMiB).unfold(writes, {});
+    const fold::Unfolded& made = found.at(0).unfolded;
+    fold::ProvedFolds proved;
+    proved.add(made);
+    fold::Predictors predictors;
+    EXPECT_TRUE(std::ranges::equal(proved.refold(made.content, made.text_length, made.length),
+                                   refold(made.content, made.text_length, made.length, predictors)));
+    Content changed(made.content.view().begin(), made.content.view().end());
+    changed.back() ^= 1;
+    EXPECT_THROW(proved.refold(changed, made.text_length, made.length), Error);
+    EXPECT_THROW(proved.refold(made.content, made.text_length - 1, made.length), Error);
+    EXPECT_THROW(proved.refold(made.content, made.text_length, made.length + 1), Error);
+  });
+}
+
+TEST_P(EachKind, ReadsBackOnANodeThatIsBehind) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    std::array<Shipped, 3> batches;
+    co_await parallel_for(batches.size(), batches.size(), [&](size_t i) -> Task<> {
+      batches.at(i) = co_await ship(*node, writes_of(file_, i * kGiB, 64 * kKiB));
+    });
+    for (const Shipped& shipped : batches) EXPECT_FALSE(shipped.is_wrong);
+    co_await expect_exact(batches.back());
   });
 }
 
