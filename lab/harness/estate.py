@@ -20,7 +20,18 @@ from lab.harness.cluster import Cluster
 from lab.harness.exports import NbdServer
 from lab.harness.load import Load
 from lab.harness.points import Point
-from lab.harness.programs import BIN, VARVE, VARVE_LAB, Background, MiB, Result, flags, run, wait_until
+from lab.harness.programs import (
+    BIN,
+    VARVE,
+    VARVE_LAB,
+    Background,
+    MiB,
+    Result,
+    flags,
+    pause_processes,
+    run,
+    wait_until,
+)
 
 
 class Lab(Cluster):
@@ -176,8 +187,11 @@ class Lab(Cluster):
                 if status.get("leader") == status["header"]["member_id"]:
                     return name
 
+    def _pids(self, names: Iterable[str]) -> list[int]:
+        return [p["pid"] for p in self.processes() if p["name"] in names and p["pid"]]
+
     def _signal(self, names: Iterable[str], number: int) -> list[int]:
-        pids = [p["pid"] for p in self.processes() if p["name"] in names and p["pid"]]
+        pids = self._pids(names)
         for pid in pids:
             os.kill(pid, number)
         return pids
@@ -189,7 +203,7 @@ class Lab(Cluster):
         wait_until(lambda: not any(map(_is_alive, pids)), f"{names} to die", pause=0.01)
 
     def pause(self, *names: str) -> None:
-        self._signal(names, signal.SIGSTOP)
+        pause_processes(*self._pids(names))
 
     def resume(self, *names: str) -> None:
         self._signal(names, signal.SIGCONT)

@@ -81,6 +81,22 @@ def wait_until(condition: Callable[[], T | None], what: str, timeout: float = 60
     return value
 
 
+def pause_processes(*pids: int) -> None:
+    """A process runs on after SIGSTOP until one of its threads gets the processor, and takes the signal."""
+
+    def has_taken_it(pid: int) -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            status = dict(
+                line.split(":\t", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines()
+            )
+            return status["State"][0] in "TtZ" or not int(status["ShdPnd"], 16) >> (signal.SIGSTOP - 1) & 1
+        return True
+
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(has_taken_it, pids)), f"{pids} to pause", pause=0.001)
+
+
 class Background:
     """A program that runs beside us, with its output appended to `log`. It is a context manager."""
 
@@ -103,7 +119,8 @@ class Background:
         return self.process.poll() is None
 
     def pause(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
+        if self.running():
+            pause_processes(self.pid)
 
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)

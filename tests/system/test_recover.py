@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -48,7 +49,7 @@ def write_plan(lab, folder, fills=False):
             [[group]]
             name = "{group}"
             {f'disks = {{v = "{group}.img"}}' if fills else ""}
-            timeout = "5s"
+            timeout = "2m"
             start = '''
                 echo "start $VARVE_GROUP" >> {folder}/order
                 {IO} -c "read -P 1 4k 4k" -c "write -P 2 0 4k"
@@ -60,7 +61,9 @@ def write_plan(lab, folder, fills=False):
     return folder / "plan.toml"
 
 
-def recover(lab, plan, *arguments, expect=0):
+def recover(lab, plan, *arguments, expect=0, timeout="2m"):
+    """Only a run that has to wait for the plan's `timeout` to end gets a short one."""
+    plan.write_text(re.sub(r'timeout = ".*"', f'timeout = "{timeout}"', plan.read_text()))
     report = ("--report", lab.fresh_path("report"))
     return lab.json("recover", plan, *report, *arguments, config=lab.host_config, expect=expect)
 
@@ -96,7 +99,7 @@ def assert_protected(lab):
 
 def test_a_test_changes_neither_production_nor_the_standby(lab, folder):
     plan = write_plan(lab, folder)
-    assert "holds no moment of" in recover(lab, plan, "--test", expect=1)["error"]
+    assert "holds no moment of" in recover(lab, plan, "--test", expect=1, timeout="5s")["error"]
     lab.varve(*standby(lab, folder, "--once"))
     lab.start_varve(*standby(lab, folder, "--every=200ms"))
     report = recover(lab, plan, "--test")
@@ -128,11 +131,11 @@ def test_a_recovery_needs_an_adoption_and_a_current_standby_and_can_be_resumed(l
     second = lose_the_site(lab, make_lab)
     assert "adopted the bucket" in recover(second, plan, expect=1)["error"]
     second.varve("adopt", "--yes", "--fence")
-    assert "Let it catch up" in recover(second, plan, expect=1)["error"]
+    assert "Let it catch up" in recover(second, plan, expect=1, timeout="5s")["error"]
     assert {each["state"] for each in lab.json(*standby(lab, folder, "--once"))["groups"]} == {"following"}
 
     (folder / "sick-app").touch()
-    assert results(recover(second, plan, expect=1)) == ["up", "failed"]
+    assert results(recover(second, plan, expect=1, timeout="20s")) == ["up", "failed"]
     (folder / "sick-app").unlink()
     assert "--resume" in recover(second, plan, expect=2)["error"]
     assert results(recover(second, plan, "--resume", "app")) == ["up", "up"]
@@ -146,7 +149,7 @@ def test_a_resumption_starts_nothing_over_what_still_uses_its_volumes(lab, folde
     lab.host.stop()
     for name in ("sick-app", "busy"):
         (folder / name).touch()
-    recover(lab, plan, expect=1)
+    recover(lab, plan, expect=1, timeout="20s")
     client = nbd.NBD()
     client.connect_uri(f"nbd+unix:///app/v?socket={lab.sockets}/recovered")
     assert "still in use" in recover(lab, plan, "--resume", "app", expect=1)["error"]
@@ -157,16 +160,16 @@ def test_a_resumption_starts_nothing_over_what_still_uses_its_volumes(lab, folde
 
 
 def test_a_test_fails_where_the_real_run_would_and_leaves_a_report(lab, folder):
-    def complaint(text):
+    def complaint(text, **options):
         (plan := folder / "plan.toml").write_text(text)
-        report = recover(lab, plan, "--test", expect=None)
+        report = recover(lab, plan, "--test", expect=None, **options)
         assert json.loads(Path(report["report"], "report.json").read_text()) == report
         return report["error"]
 
     lab.varve(*standby(lab, folder, "--once"))
     lab.host.client("app/v").pwrite(b"late", MiB - 4)
     lab.wait("app", "shipped")
-    assert "Let it catch up" in complaint(write_plan(lab, folder).read_text())
+    assert "Let it catch up" in complaint(write_plan(lab, folder).read_text(), timeout="5s")
     fills = write_plan(lab, folder, fills=True).read_text().replace(IO, "true")
     assert "no-kit" in complaint(fills.replace(str(lab.kit), "no-kit"))
     assert "cannot create" in complaint(fills.replace("db.img", "none/db.img"))
@@ -221,7 +224,6 @@ def states(lab, folder):
 
 def test_a_recovery_has_the_writes_that_were_saved_and_not_shipped(lab, folder):
     plan = write_plan(lab, folder, fills=True)
-    plan.write_text(plan.read_text().replace('"5s"', '"1m"'))  # The fill waits for the next shipment.
     lab.host.client("db/v").pwrite(b"late", MiB - 4)
     lab.host.kill()
     assert recover(lab, plan)["passed"]
@@ -237,7 +239,7 @@ def test_a_live_splitter_and_a_stale_release_are_refused(lab, folder):
     lab.varve(*standby(lab, folder, "--release"))
     lab.host.client("db/v").pwrite(b"late", MiB - 4)
     lab.host.stop()
-    error = recover(lab, plan, expect=1)["error"]
+    error = recover(lab, plan, expect=1, timeout="5s")["error"]
     assert "Let it catch up" in error and "db, app are released" in error
     assert (lab.restore("db@latest") / "v.img").read_bytes().endswith(b"late")
 
@@ -438,7 +440,7 @@ def test_no_application_starts_without_all_of_its_volumes(lab, folder):
     plan = write_plan(lab, folder, fills=True)
     lab.host.stop()
     (folder / "app.img").write_bytes(b"not empty" * 512)
-    report = recover(lab, plan, expect=1)
+    report = recover(lab, plan, expect=1, timeout="20s")
     assert results(report) == ["up", "failed"] and "does not serve app/v" in report["error"]
     assert (folder / "order").read_text() == "start db\n"
 
@@ -471,7 +473,7 @@ def test_a_disk_that_was_only_touched_is_compared(lab, folder, runs):
     wait_until(lambda: service.log.read_text().count("following") == 2, "the standby")
     if not runs:
         service.stop()
-    (plan := write_plan(lab, folder)).write_text(plan.read_text().replace('"5s"', '"1m"'))
+    plan = write_plan(lab, folder)
     for arguments in (("--test",), ()):
         os.utime(folder / "standby/db/v.img")
         assert recover(lab, plan, *arguments)["passed"]
@@ -515,7 +517,7 @@ def test_the_manuals_plan_brings_postgresql_up(lab, folder):
     text = (Path(__file__).parents[2] / "docs/plans.md").read_text().split("```")[1].removeprefix("toml")
     text = text.replace("/etc/varve/recovery-kit.toml", str(lab.kit)).replace("/srv", str(folder))
     text = text.replace("/mnt", str(lab.sockets)).replace("/usr/lib/postgresql/15/bin", str(PROGRAMS))
-    (folder / "plan.toml").write_text(text.replace("10m", "2m"))
+    (folder / "plan.toml").write_text(text)
     assert results(recover(lab, folder / "plan.toml", "--test")) == ["up"]
 
 
