@@ -543,9 +543,13 @@ def test_members_that_start_on_slow_disks_elect_a_leader(lab):
         for member in MEMBERS:
             command = (*slowly, VARVE, "etcd", "--config", lab.process(member)["config"])
             members.enter_context(Background(*command, log=lab.fresh_path("etcd"), env=lab.env))
-        wait_until(
-            lambda: "already" in lab.varve("group", "create", "g", expect=None).stderr, "a commit", 180
-        )
+
+        def has_committed():
+            """On such disks the command may run out of time, though its change is made."""
+            lab.varve("group", "create", "g", expect=None)
+            return '"name": "g"' in lab.varve("--json", "group", "list", expect=None).stdout
+
+        wait_until(has_committed, "a commit", 180)
 
 
 def test_a_member_that_is_killed_just_after_it_has_rejoined_starts_again(lab):

@@ -20,6 +20,9 @@ constexpr Duration kLongestToken = kCertificateLifetime;
 
 constexpr Duration kArchivePatience = 8s;
 
+constexpr Duration kWatchIsLate = 300ms;
+constexpr Duration kEtcdPatience = 3s;
+
 constexpr size_t kPeersAsked = 3;
 constexpr Duration kAskPeersEvery = 1s;
 constexpr Duration kAskBucketEvery = 5s;
@@ -69,6 +72,18 @@ Task<> mark_service(Kv& kv, std::string id, bool in_service) {
     auto [listed, revision] = co_await load<Credential>(kv, key);
     listed.in_service = in_service;
     if (revision == Revision{} || co_await replace(kv, key, revision, listed)) co_return;
+  }
+}
+
+// An id that was only guessed takes no room in `known`.
+Task<> read_ahead_of_watch(Kv& kv, Mirror<Credential>& known, std::string id) {
+  const auto read = [&]() -> Task<> {
+    if (co_await kv.get(credential_key(id))) co_await known.refresh(id);
+  };
+  try {
+    co_await with_timeout(kEtcdPatience, "asking etcd", read());
+  } catch (const Error& error) {
+    spdlog::debug("the credential {} stays unknown: {}", id, error.what());
   }
 }
 
@@ -442,7 +457,8 @@ Task<Revoked> CredentialList::revoke(std::string holder_or_id, Warrant warrant) 
 Task<Identity> CredentialList::check_token(std::string id) {
   check_id(id);
   // A token that was made a moment ago may not have reached this node's memory.
-  if (known_.find(id) == nullptr) co_await known_.changed().wait_for(300ms);
+  if (known_.find(id) == nullptr) co_await known_.changed().wait_for(kWatchIsLate);
+  if (known_.find(id) == nullptr) co_await read_ahead_of_watch(kv_, known_, id);
   const Credential* token = find(id);
   if (token == nullptr || token->kind != CredentialKind::kToken || token->revoked ||
       token->expires < cluster_time_() || !has_live_maker(*token)) {

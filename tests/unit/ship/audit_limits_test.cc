@@ -55,6 +55,23 @@ TEST(Tokens, ThatAreAskedForAtOnceKeepToTheLimit) {
   });
 }
 
+TEST(Tokens, AreTakenAtOnceByANodeWhoseWatchIsLate) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto network = site.network.attach({Role::kNode, "n3"});
+    RpcClient web(*network);
+    site.kv.faults().watch_lag = 20s;
+    for (const char* id : {"A", "B", "C"}) {
+      co_await site.admin.rpc().call("n1:1", RecordTokenRequest{id, Role::kViewer, 1h}, kPatience);
+      EXPECT_FALSE(co_await failure_of(web.call("n2:1", CheckTokenRequest{id}, kPatience)));
+    }
+    for (const bool is_down : {false, true}) {
+      site.kv.faults().down = is_down;
+      EXPECT_EQ(co_await failure_of(web.call("n2:1", CheckTokenRequest{"D"}, 5s)), ErrorCode::kDenied);
+    }
+  });
+}
+
 TEST(Tokens, ThatEndedWithTheirCertificateAreListedSoAndDoNotCount) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");
