@@ -211,3 +211,29 @@ Three tests had each guarded against that last kind by unmounting others' disks,
 **Wrong first try:** to store marks only once the cluster has labelled the bucket. A new cluster whose keeper is dead labels nothing, and would have stored none.
 
 The system tests now have 12 workers on 32 cores, where they had 16. The run is bound by the processor, and the idle stages take what these leave.
+
+## Drawing out the rare failures
+
+Each refusal had been one or two different tests of about 960, so waiting for the next was too slow. A small preloaded library stalled every `varve` process at random, after `epoll_wait` and before a sync:
+80% of stalls up to 40 ms, 17% up to 250 ms, and 3% up to 1 s. That costs no processor time, and wakes nothing that a test has paused. The workers had 13 cores, shared with compilers, at a load of 100 to 290.
+
+| Commit | Run | Failures |
+| --- | --- | --- |
+| `d11dc2fb` | `dev`, a stall every 1.5 s. All system tests but the shares, the benchmarks and `test_deploy.py`: 850 passed | The first three below |
+| `d11dc2fb` | AddressSanitizer, a stall every second. 33 files, the newest first | The fourth |
+
+| Failure | Cause | Mend |
+| --- | --- | --- |
+| Members on slow disks committed nothing in 180 s | They had: the group was in their logs. The test waited for a whole `group create` to end within its 15 s, which took it 61 to 77 s in three runs that passed | It looks for the group |
+| PostgreSQL did not come up from the manual's plan | The unmount that another namespace puts off, as above. The image still needed recovery | Mended already |
+| The test of a splitter's memory, with 135 MB against 128 | Traced only in part. A run that passed had 27 MB of code, 11 MB at rest, and 65 MB of requests while the nodes were paused. It gained 15 MB more as they went on, which we take to be the blocks that are kept for reuse. So the margin is under 10 MB in this build. CI skips it | None |
+| A second pin found its point expired | The test had unpinned a point past its retention, and so raced the next thinning | Another bookmark keeps the point |
+
+Reading the tests found four more, none of which we saw fail:
+
+- `pause` returned once SIGSTOP was sent. The other threads of a process run on until one of them is scheduled, and takes it.
+- The plans of `test_recover.py` gave each application 5 s to be served, to start and to be healthy.
+- A test of `--or-earlier` had 2 s to restore a point before it could expire.
+- **In the product,** a node refused a new token if its watch of etcd was 300 ms late, or if any other credential changed first. It now asks etcd before it refuses.
+
+**Wrong guess:** a log had a failed assertion of `nbdfuse` 1.14, and we suspected that it counts a request too late when it is preempted. With such preemptions planted, 60 rounds of parallel reads never crashed it. It had come as its server went away.

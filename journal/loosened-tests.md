@@ -880,3 +880,15 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 | `test_a_restore_onto_a_disk_fetches_only_what_differs_and_goes_on_after_a_kill` has two nodes, not three | By a model reader: **looser**, since it avoids the handover that broke it. That is now [a known issue](bugs/handover-in-a-first-copy-loses-its-sums.md), with no test. The reader also found that the store's settings had been dropped, and they are back |
 | The shares of the promise check run before the other system tests | By a model reader: as strict, though the incidental overload is gone |
 | `test_replacing.py` turns the leak check off under `strace` | A model reader proposed this, and rejected a first form that took it from every finisher |
+
+## Races that stalled processes showed
+
+[The runs](ci.md#drawing-out-the-rare-failures) that led to these.
+
+| Change | Why | Checked |
+| --- | --- | --- |
+| `test_members_that_start_on_slow_disks_elect_a_leader` waits until `group list` has the group, and no longer until `group create` says that it exists | That demanded a whole command within its 15 s, on disks where each of its steps takes seconds. In the run that failed, the members had elected a leader and committed the group. The disks and the 180 s are the same | |
+| `test_an_unpin_that_was_taken_back_is_not_repeated` pins a second bookmark at the same point while the question is open | The point could rightly expire between the unpin and the pin. The paused leader still gets the unpin, and both bookmarks must end pinned | |
+| `test_a_thinned_moment_gives_the_kept_one_before_it_by_any_name` shortens the retention after its first restore | That restore had 2 s before its point could expire | |
+| The plans of `test_recover.py` have a `timeout` of 2 minutes, where it was 5 s | It bounded how soon an application comes up, which no test should assert. Runs that must time out have 5 s, or 20 s if an application must come up first. No assertion changed | |
+| The harness's `pause` returns only once the process has taken the signal | Stricter. Before, a test's next step could reach a process that still ran | |

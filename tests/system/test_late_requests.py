@@ -20,10 +20,11 @@ def test_an_unpin_that_was_taken_back_is_not_repeated(lab):
         command, stdin=terminal, stderr=terminal, env=lab.env_with(lab.admin_config)
     ) as unpin:
         assert b"pin" in os.read(keyboard, 4096)
+        lab.bookmark("g", "keeper", "--at", "b", "--pin")  # Or the point may expire before the second pin.
         lab.pause(leader)
         os.write(keyboard, b"yes\n")
     assert unpin.returncode == 0
     lab.varve("bookmark", "pin", "g", "b")
     lab.resume(leader)
     wait_until(lambda: lab.json("status")["attention"] == [], "the node to catch up")
-    assert lab.json("bookmark", "list", "g")[0]["pinned"]
+    assert {each["name"] for each in lab.json("bookmark", "list", "g") if each["pinned"]} == {"b", "keeper"}

@@ -130,13 +130,14 @@ def test_the_api_and_the_console_offer_it(lapsed, folder):
 
 
 def test_a_thinned_moment_gives_the_kept_one_before_it_by_any_name(lab):
-    lab.create_group("g", keep_all="2s", keep="none")
+    lab.create_group("g", keep="none")
     client = lab.protect("g/v", size=MiB).client("g/v")
     client.pwrite(kept := os.urandom(MiB), 0)
     lab.bookmark("g", "pinned", "--pin")
     client.pwrite(os.urandom(MiB), 0)
     loose = lab.bookmark("g", "loose")
     thinned = restore(lab, loose)[0]
+    lab.varve("group", "set", "g", "--keep-all", "2s", "--yes")
     client.pwrite(os.urandom(MiB), 0)
     lab.wait("g", "shipped")
 
