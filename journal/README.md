@@ -9,7 +9,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [adding-volumes](adding-volumes.md), [running-guests](running-guests.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md), [write-intents](write-intents.md), [first-write](first-write.md), [bypass](bypass.md), [change-of-origin](change-of-origin.md), [proving-a-half-filled-disk](proving-a-half-filled-disk.md), [checked-reads](checked-reads.md) |
 | Logs and time | [hash-chain](hash-chain.md), [strays](strays.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [unconfirmed-times](unconfirmed-times.md), [evidence-against-labels](evidence-against-labels.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md), [grey-failures](grey-failures.md), [copysets](copysets.md), [many-failovers-at-once](many-failovers-at-once.md), [failover-without-etcd](failover-without-etcd.md), [journals-fill-together](journals-fill-together.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md), [upgrade-witness](upgrade-witness.md), [etcd-voters](etcd-voters.md), [etcd-damage](etcd-damage.md) |
-| The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [store-answers](store-answers.md), [reading-back](reading-back.md) |
+| The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [store-answers](store-answers.md), [store-dialects](store-dialects.md), [long-uploads](long-uploads.md), [refused-keys](refused-keys.md), [reading-back](reading-back.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
@@ -485,7 +485,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [fill-of-many-tiny-volumes-crawls](bugs/fill-of-many-tiny-volumes-crawls.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [grey-failures-still-cost-seconds](bugs/grey-failures-still-cost-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [hung-state-directory-holds-a-gap-group](bugs/hung-state-directory-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [long-refusal-of-a-sound-object-fails-reads](bugs/long-refusal-of-a-sound-object-fails-reads.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [long-refusal-of-a-sound-object-fails-reads](bugs/long-refusal-of-a-sound-object-fails-reads.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [move-refuses-a-mirror-from-before-an-adoption](bugs/move-refuses-a-mirror-from-before-an-adoption.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [node-death-while-etcd-is-down-stops-writes](bugs/node-death-while-etcd-is-down-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -666,10 +666,10 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [very-slow-disk-keeps-getting-logs](bugs/very-slow-disk-keeps-getting-logs.md) | Fixed |
 | [wide-group-cannot-be-adopted](bugs/wide-group-cannot-be-adopted.md) | Fixed |
 | [wrong-release-of-etcd-costs-a-disk](bugs/wrong-release-of-etcd-costs-a-disk.md) | Fixed |
-| [proxy-that-ends-long-uploads-stops-shipping](bugs/proxy-that-ends-long-uploads-stops-shipping.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [proxy-that-ends-long-uploads-stops-shipping](bugs/proxy-that-ends-long-uploads-stops-shipping.md) | Fixed |
 | [etcd-certificates-expire-without-a-warning](bugs/etcd-certificates-expire-without-a-warning.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [bucket-that-demands-an-encryption-header](bugs/bucket-that-demands-an-encryption-header.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [store-with-only-first-listings-is-never-collected](bugs/store-with-only-first-listings-is-never-collected.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [bucket-that-demands-an-encryption-header](bugs/bucket-that-demands-an-encryption-header.md) | Fixed |
+| [store-with-only-first-listings-is-never-collected](bugs/store-with-only-first-listings-is-never-collected.md) | Fixed |
 | [mirror-proof-downloads-a-frame-for-each-page](bugs/mirror-proof-downloads-a-frame-for-each-page.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [mistyped-move-stops-a-silent-splitter](bugs/mistyped-move-stops-a-silent-splitter.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [watch-outlives-its-members-quorum](bugs/watch-outlives-its-members-quorum.md) | Fixed |
@@ -803,7 +803,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [verify-blames-a-sound-state-directory](bugs/verify-blames-a-sound-state-directory.md) | Fixed |
 | [wait-shipped-names-a-refused-time](bugs/wait-shipped-names-a-refused-time.md) | Fixed |
 | [warnings-on-sound-moments](bugs/warnings-on-sound-moments.md) | Fixed |
-| [refused-keys-start-a-storm-of-requests](bugs/refused-keys-start-a-storm-of-requests.md) | [Open](../docs/known-issues.md#the-rest) |
+| [refused-keys-start-a-storm-of-requests](bugs/refused-keys-start-a-storm-of-requests.md) | Fixed |
 | [qcow2-primary-is-taken-without-a-word](bugs/qcow2-primary-is-taken-without-a-word.md) | Fixed |
 | [restore-onto-needs-a-writable-var-tmp](bugs/restore-onto-needs-a-writable-var-tmp.md) | Fixed |
 | [splitter-as-first-process-keeps-zombies](bugs/splitter-as-first-process-keeps-zombies.md) | Fixed |

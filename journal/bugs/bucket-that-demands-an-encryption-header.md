@@ -1,6 +1,6 @@
 # A bucket demands an encryption header
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ Nothing ships to a bucket whose policy demands `x-amz-server-side-encryption`, s
 
 By reading, `Session::prepare` has no such header.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+`store.server_side_encryption` and `store.kms_key` send it, and a denied upload names them: see [stores' dialects](../store-dialects.md).
 
-## Test
+## Tests
 
-`tests/known_issues/hangs/bucket-that-demands-an-encryption-header.py`.
+`AsksForEncryptionOnlyWhereAnObjectBegins`, and `tests/known_issues/fixed/bucket-that-demands-an-encryption-header.py`.

@@ -1,6 +1,6 @@
 # A proxy that ends long uploads stops shipping
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ On a link of 8 Mbit/s, behind a proxy that allows an upload 60 s, a node sends t
 
 By reading, `Uplink` begins by assuming 16 MB/s and learns only from successes, and `Uploader::send` repeats every pack whole and at once.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+After a cut the client sends less at once, and large objects in parts: see [long uploads](../long-uploads.md).
 
-## Test
+## Tests
 
-`tests/known_issues/hangs/proxy-that-ends-long-uploads-stops-shipping.py`.
+`UploadWindow.*`, `AnUploadThatIsCutGoesOnInPartsAndAbortsThoseOfTheDead`, and `tests/known_issues/fixed/proxy-that-ends-long-uploads-stops-shipping.py`.

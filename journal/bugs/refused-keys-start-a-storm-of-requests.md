@@ -1,6 +1,6 @@
 # Refused keys start a storm of requests
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ While the store refuses the keys, each group makes about 15 requests a second, a
 
 By reading, `GroupShipper::run` fences again after 500 ms, and a 403 passes by the budget of retries.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+A request of a kind that was just refused draws on that budget: see [refused keys](../refused-keys.md).
 
-## Test
+## Tests
 
-`tests/known_issues/truth/refused-keys-start-a-storm-of-requests.py`.
+`Refusals.*`, `RefusedKeysDrawFewRequests`, and `tests/known_issues/fixed/refused-keys-start-a-storm-of-requests.py`.

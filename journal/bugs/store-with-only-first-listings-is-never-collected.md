@@ -1,6 +1,6 @@
 # A store with only the first kind of listing is never collected
 
-**Found by** a model tester. **State:** open.
+**Found by** a model tester. **State:** fixed.
 
 ## How it showed
 
@@ -10,10 +10,10 @@
 
 By reading, `S3Store::list` knows only continuation tokens, and `doctor` lists a prefix that fits one page.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+A page that is cut without a token goes on from its last key: see [stores' dialects](../store-dialects.md).
 
-## Test
+## Tests
 
-`tests/known_issues/hangs/store-with-only-first-listings-is-never-collected.py`.
+`GoesOnWithTheFirstKindOfListing`, and `tests/known_issues/fixed/store-with-only-first-listings-is-never-collected.py`.

@@ -75,6 +75,15 @@ struct LockPeriod : Period {
   }
 };
 
+struct ServerSideEncryption : Text {
+  static std::string parse(const std::string& text, const Path& base) {
+    std::string kind = Text::parse(text, base);
+    if (!kind.empty() && kind != "AES256" && kind != "aws:kms" && kind != "aws:kms:dsse")
+      throw Error(ErrorCode::kUsage, "it must be AES256, aws:kms or aws:kms:dsse");
+    return kind;
+  }
+};
+
 struct PriceList {
   static Prices parse(const std::string& text, const Path& base) {
     return parse_prices(Text::parse(text, base));
@@ -178,6 +187,10 @@ const std::vector<Setting>& all_settings() {
       setting<Text, kStore, kS3, &S3Options::credential_process>("store.credential_process",
                                                                  "A command that prints the store's keys"),
       setting<Switch, kStore, kS3, &S3Options::virtual_host>("store.virtual_host", "Use BUCKET.HOST"),
+      setting<ServerSideEncryption, kStore, kS3, &S3Options::server_side_encryption>(
+          "store.server_side_encryption", "AES256 or aws:kms, if the bucket's policy demands it"),
+      setting<Text, kStore, kS3, &S3Options::kms_key>("store.kms_key",
+                                                      "The key for aws:kms, if it demands one"),
       setting<Switch, kStore, kS3, &S3Options::verify_in_place>("store.verify_in_place",
                                                                 "Trust the store to read packs back itself"),
       setting<LockPeriod, kStore, kS3, &S3Options::lock>(

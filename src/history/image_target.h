@@ -67,8 +67,11 @@ class FolderTarget : public ImageTarget {
   void publish();
   Task<> sync_names() const;
 
-  // Nothing is left for a later restore.
-  void abandon() { is_resumable_ = false; }
+  // Nothing is left for a later restore, unless that could get past this failure.
+  void fail(ErrorCode why) {
+    if (why != ErrorCode::kUnavailable && why != ErrorCode::kDenied && why != ErrorCode::kExists)
+      is_resumable_ = false;
+  }
 
   Disk& scratch() { return *staging_; }
   std::filesystem::path path_of(const VolumeShape& volume) const { return image_path(folder_, volume); }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "clients/s3/object_refused.h"
 #include "protocol/health.h"
 
 namespace varve {
@@ -23,7 +24,7 @@ Task<Answer> PatientStore::keep_asking(std::function<Task<Answer>()> ask) {
       co_return answer;
     } catch (const Error& error) {
       const Duration left = answered_at_ ? *answered_at_ + kLongestOutage - now() : 0s;
-      if (error.code() != ErrorCode::kUnavailable || left <= 0s) throw;
+      if ((error.code() != ErrorCode::kUnavailable && !is_busy_refusal(error)) || left <= 0s) throw;
       if (now() >= next_warning_) {
         spdlog::warn("waiting for the store, for up to {}: {}", format_rough_duration(left), error.what());
         next_warning_ = now() + kBetweenWarnings;

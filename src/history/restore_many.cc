@@ -289,7 +289,7 @@ class ManyRestore {
       naming_.pass(place);
       co_await target->sync_names();
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target->abandon();
+      target->fail(error.code());
       throw;
     }
   }

@@ -144,6 +144,25 @@ TEST_P(S3ListingTest, VerifiesInPlaceOnlyWhatAPlainUploadHasStored) {
   });
 }
 
+TEST_P(S3ListingTest, ReadsBackWhatWasPutInParts) {
+  loop_.run([&]() -> Task<> {
+    for (const size_t size : {10 * kMiB, 10 * kMiB + 1}) {
+      const Bytes content = noise(size);
+      const Chain pieces = {content.slice(0, 5 * kMiB), content.slice(5 * kMiB, 7),
+                            content.slice(5 * kMiB + 7)};
+      // The answer to the last step may be lost.
+      while (co_await failure_of(store_->put_in_parts("packs/k &", pieces, kData)) == ErrorCode::kUnavailable)
+        continue;
+      EXPECT_TRUE(co_await store_->get("packs/k &", kData) == content);
+    }
+    if (GetParam() == "lab") co_return;  // It keeps no notes of such uploads.
+    const std::vector<std::string> keys = {"packs/k &"};
+    co_await store_->verify_in_place(keys);
+    co_await store_->put_in_parts(keys[0], {noise(6 * kMiB)}, kData);
+    EXPECT_THAT(co_await store_->verify_in_place(keys), testing::SizeIs(1));
+  });
+}
+
 // The lab's store answers the copy of a whole object from its records.
 class S3RotTest : public S3ListingTest {
  protected:

@@ -42,7 +42,8 @@ enum class HttpOutcome : uint8_t {
 
 struct HttpResponse {
   HttpOutcome outcome = HttpOutcome::kBroken;
-  std::string problem;  // Unless it was answered in full.
+  std::string problem;     // Unless it was answered in full.
+  bool timed_out = false;  // It was this end that gave up.
   int status = 0;
   bool proxy_answered = false;  // To the request for a tunnel.
   HttpHeaders headers;

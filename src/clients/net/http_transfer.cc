@@ -237,6 +237,7 @@ void HttpTransfer::finish(CURLcode code) {
   // libcurl quotes a malformed one, with its password.
   if (!link_.options.proxy.empty() && response.problem.starts_with("Unsupported proxy"))
     response.problem = "store.proxy is not a URL like http://USER:PASSWORD@HOST:PORT";
+  response.timed_out = code == CURLE_OPERATION_TIMEDOUT;
   long status = 0;
   curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
   response.status = static_cast<int>(status);

@@ -12,6 +12,9 @@ class RetryBudget {
  public:
   void earn() { allowance_.add(1); }
 
+  // Takes a turn if there is one now.
+  bool try_take();
+
   // Waits a random time that grows with `failures`, and then for the budget. False if that would last past
   // `deadline`.
   Task<bool> wait_for_turn(unsigned failures, Instant deadline);

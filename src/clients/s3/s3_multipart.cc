@@ -1,4 +1,4 @@
-// What multipart uploads can do that plain ones cannot. No object is large enough to need them for its size.
+// What multipart uploads can do that plain ones cannot.
 #include <fmt/ranges.h>
 #include <openssl/evp.h>
 #include <spdlog/spdlog.h>
@@ -17,6 +17,8 @@ constexpr const char* kScratchKey = "doctor/verify";  // Its uploads are never c
 constexpr size_t kCopiesAtOnce = 32;
 constexpr uint64_t kLargestWithoutRanges = 5 * kMiB;  // Amazon may refuse to copy a range of such an object.
 constexpr Duration kUploadIsLeftAfter = 30min;
+constexpr Duration kPartsAreLeftAfter = 24h;  // A thin link may need hours for one object.
+constexpr size_t kPartsAtOnce = 8;
 constexpr Duration kAskAgainAfter = 1h;
 constexpr Duration kCopyAgainAfter = 10min;
 
@@ -61,20 +63,40 @@ bool is_result_of_another_call(const HttpResponse& response) {
   return root.ends_with("Result") && root != "InitiateMultipartUploadResult";
 }
 
-Bytes list_of_one_part(const std::string& etag) {
+Bytes list_of_parts(const std::vector<std::string>& etags) {
   pugi::xml_document document;
-  pugi::xml_node part = document.append_child("CompleteMultipartUpload").append_child("Part");
-  part.append_child("PartNumber").text() = 1;
-  part.append_child("ETag").text() = etag.c_str();
+  pugi::xml_node list = document.append_child("CompleteMultipartUpload");
+  for (size_t index = 0; index < etags.size(); ++index) {
+    pugi::xml_node part = list.append_child("Part");
+    part.append_child("PartNumber").text() = index + 1;
+    part.append_child("ETag").text() = etags[index].c_str();
+  }
   return print_xml(document);
+}
+
+// All but the last are of one size, as R2 demands.
+std::vector<Chain> cut_into_parts(const Chain& content) {
+  std::vector<Chain> parts(1);
+  uint64_t room = UploadWindow::kPart;
+  for (Bytes piece : content) {
+    while (piece.size() > room) {
+      parts.back().push_back(piece.slice(0, room));
+      piece = piece.slice(std::exchange(room, UploadWindow::kPart));
+      parts.emplace_back();
+    }
+    room -= piece.size();
+    parts.back().push_back(std::move(piece));
+  }
+  return parts;
 }
 
 }  // namespace
 
 // Its id, or nothing if the store has no such uploads.
-Task<std::optional<std::string>> S3Store::begin_upload(std::string full_key) {
+Task<std::optional<std::string>> S3Store::begin_upload(std::string full_key, HttpHeaders headers) {
   std::string id;
   S3Call creation = creation_of_upload(std::move(full_key), id);
+  creation.headers = std::move(headers);
   creation.is_new_version = true;
   creation.expected_errors = {"NotImplemented", "MethodNotAllowed"};
   creation.accept = [take_id = creation.accept](const HttpResponse& response, const std::string& refusal) {
@@ -99,63 +121,96 @@ Task<bool> S3Store::can_put_once() {
   co_return id.has_value();
 }
 
+// False if the store does not know the upload. It also says that once a try whose answer was lost has
+// completed it.
+Task<bool> S3Store::finish_upload(std::string full_key, std::string id, std::vector<Chain> parts,
+                                  Urgency urgency) {
+  std::vector<std::string> etags(parts.size());
+  co_await parallel_for(parts.size(), kPartsAtOnce, [&](size_t index) -> Task<> {
+    const std::string digest = co_await md5_of(parts[index]);
+    co_await session_->call({.method = "PUT",
+                             .key = full_key,
+                             .query = {{"partNumber", std::to_string(index + 1)}, {"uploadId", id}},
+                             .headers = {{"content-md5", digest}},
+                             .body = parts[index],
+                             .urgency = urgency,
+                             .expected_errors = {"NoSuchUpload"},
+                             .answer = S3Call::Answer::kStored,
+                             .accept = [&](const HttpResponse& response, const std::string& error) {
+                               if (error.empty()) etags[index] = response.header("etag");
+                             }});
+  });
+  if (std::ranges::any_of(etags, &std::string::empty)) co_return false;
+  bool is_complete = false;
+  co_await session_->call({.method = "POST",
+                           .key = full_key,
+                           .query = {{"uploadId", id}},
+                           .body = {list_of_parts(etags)},
+                           .expected_errors = {"NoSuchUpload"},
+                           .accept = [&](const HttpResponse& response, const std::string& error) {
+                             pugi::xml_document document;
+                             if (error.empty())
+                               parse_xml(document, response, "CompleteMultipartUploadResult");
+                             is_complete = error.empty();
+                           }});
+  co_return is_complete;
+}
+
 // The store draws the upload's id, and the request that makes the object names it. Another disk does not know
 // that id, and draws a new one if it is given the first request too.
 Task<> S3Store::put_once(std::string key, Bytes content) {
   const std::string full_key = session_->prefix() + key;
   const std::string id = (co_await begin_upload(full_key)).value_or("");
   if (id.empty()) throw_unfit_store();
-
-  std::string etag;
-  const Chain body = {std::move(content)};
-  const std::string digest = co_await md5_of(body);
-  co_await session_->call({.method = "PUT",
-                           .key = full_key,
-                           .query = {{"partNumber", "1"}, {"uploadId", id}},
-                           .headers = {{"content-md5", digest}},
-                           .body = body,
-                           .expected_errors = {"NoSuchUpload"},
-                           .answer = S3Call::Answer::kStored,
-                           .accept = [&](const HttpResponse& response, const std::string& error) {
-                             if (error.empty()) etag = response.header("etag");
-                           }});
-  bool is_complete = false;
-  if (!etag.empty()) {
-    co_await session_->call({.method = "POST",
-                             .key = full_key,
-                             .query = {{"uploadId", id}},
-                             .body = {list_of_one_part(etag)},
-                             .expected_errors = {"NoSuchUpload"},
-                             .accept = [&](const HttpResponse& response, const std::string& error) {
-                               pugi::xml_document document;
-                               if (error.empty())
-                                 parse_xml(document, response, "CompleteMultipartUploadResult");
-                               is_complete = error.empty();
-                             }});
-  }
-  // An upload is also unknown once it has been completed by a try whose answer was lost.
+  const bool is_complete =
+      co_await finish_upload(full_key, id, std::vector(1, Chain(1, std::move(content))), Urgency::kMetadata);
   if (!is_complete && !co_await get(key, Urgency::kMetadata))
     throw Error(ErrorCode::kUnavailable, "the store has forgotten the upload of {}", key);
 }
 
-// The part of an upload whose process has died is billed until it is aborted. Keys that may not list or abort
-// uploads must not copy anything, so this tries both.
-Task<> S3Store::abort_left_uploads() {
-  const std::string key = session_->prefix() + kScratchKey;
-  std::vector<std::string> ids(1);
+// An object under the key may be an earlier one, so only the store's word shows that the upload is complete.
+Task<> S3Store::put_in_parts(std::string key, Chain content, Urgency urgency) {
+  const std::string full_key = session_->prefix() + key;
+  HttpHeaders headers = co_await session_->describe(key, content);
+  headers.erase(kPayloadHeader);
+  const std::string id = (co_await begin_upload(full_key, std::move(headers))).value_or("");
+  if (id.empty()) throw_unfit_store();
+  std::optional<Error> failure;
+  try {
+    if (!co_await finish_upload(full_key, id, cut_into_parts(content), urgency))
+      throw Error(ErrorCode::kUnavailable, "the store has forgotten the upload of {}", key);
+  } catch (const Error& error) {
+    failure = error;
+  }
+  try {
+    if (failure) {
+      co_await session_->call(abortion_of_upload(full_key, id));
+    } else if (now() >= tidies_parts_from_) {
+      tidies_parts_from_ = now() + kAskAgainAfter;
+      co_await abort_uploads_older_than(kPartsAreLeftAfter,
+                                        full_key.substr(0, full_key.find('/', session_->prefix().size())));
+    }
+  } catch (const Error& error) {
+    spdlog::info("parts of unfinished uploads may be left in the bucket: {}", error.what());
+  }
+  if (failure) throw Error(*failure);
+}
+
+// The parts of an upload whose process has died are billed until it is aborted.
+Task<> S3Store::abort_uploads_older_than(Duration age, std::string full_prefix) {
+  std::vector<S3Call> abortions;
   co_await session_->call(
-      {.query = {{"prefix", key}, {"uploads", ""}},
+      {.query = {{"prefix", full_prefix}, {"uploads", ""}},
        .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
          pugi::xml_document document;
          for (const pugi::xml_node upload :
               parse_xml(document, response, "ListMultipartUploadsResult").children("Upload")) {
-           if (upload.child_value("Key") == key &&
-               parse_time(upload.child_value("Initiated")) + kUploadIsLeftAfter < time())
-             ids.emplace_back(upload.child_value("UploadId"));
+           const std::string key = upload.child_value("Key");
+           if (key.starts_with(full_prefix) && parse_time(upload.child_value("Initiated")) + age < time())
+             abortions.push_back(abortion_of_upload(key, upload.child_value("UploadId")));
          }
        }});
-  co_await session_->call(creation_of_upload(key, ids.front()));
-  for (const std::string& id : ids) co_await session_->call(abortion_of_upload(key, id));
+  for (S3Call& abortion : abortions) co_await session_->call(std::move(abortion));
 }
 
 // A store answers a copy into a part with that part's digest. It may have a whole object's on record, so it
@@ -209,7 +264,11 @@ Task<std::vector<ListedObject>> S3Store::verify_in_place(std::vector<std::string
   bool fails_only_copies = false;  // A refusal that we do not know looks like a throttle.
   try {
     if (now() >= tidies_from_) {
-      co_await abort_left_uploads();
+      // Keys that may not list or abort uploads must not copy anything, so this tries both.
+      co_await abort_uploads_older_than(kUploadIsLeftAfter, scratch);
+      std::string trial;
+      co_await session_->call(creation_of_upload(scratch, trial));
+      co_await session_->call(abortion_of_upload(scratch, trial));
       tidies_from_ = now() + kUploadIsLeftAfter;
     }
     std::string upload;

@@ -18,6 +18,7 @@ constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
 constexpr Duration kSignatureLasts = 15min;
+constexpr unsigned kRepeatsOfADenial = 3;
 
 struct S3Problem {
   std::string code;
@@ -44,7 +45,22 @@ bool refuses_keys(const S3Problem& problem) {
                                   "InvalidToken", "InvalidTokenId", "TokenRefreshRequired"});
 }
 
-std::string advice_on(const S3Problem& problem, const HttpResponse& response, const std::string& region) {
+// Keys may have the right to one kind and lack it for another.
+std::string kind_of(const S3Call& call) {
+  std::string kind = call.method;
+  for (const auto& [name, value] : call.query) kind += " " + name;
+  return kind;
+}
+
+// S3 refuses the headers of encryption on any other request, such as a part of the upload.
+bool begins_object(const S3Call& call) {
+  return call.is_new_version || (call.method == "POST" && call.query.contains("uploads"));
+}
+
+std::string advice_on(const S3Call& call, const S3Problem& problem, const HttpResponse& response,
+                      const std::string& region) {
+  if (response.status == 429 || is_one_of(problem.code, {"SlowDown", "ServiceUnavailable"}))
+    return fmt::format("; {}", kBusyWords);
   if (is_one_of(problem.code, {"InvalidAccessKeyId", "SignatureDoesNotMatch"})) {
     return "; check store.access_key and store.secret_key";
   }
@@ -53,9 +69,13 @@ std::string advice_on(const S3Problem& problem, const HttpResponse& response, co
   if (problem.code == "InvalidRequest" && problem.message.find("Configuration") != std::string::npos)
     return "; store.lock needs a bucket that has Object Lock";
   if (problem.code == "NoSuchBucket") return "; check store.url, or create the bucket";
+  if (problem.code == "AccessDenied" && begins_object(call)) {
+    return "; the key needs s3:PutObject, and with SSE-KMS kms:GenerateDataKey. If the bucket's policy "
+           "demands "
+           "encryption, set store.server_side_encryption";
+  }
   if (problem.code == "AccessDenied")
-    return "; the key must be allowed to list the bucket, too, and with SSE-KMS kms:Decrypt and "
-           "kms:GenerateDataKey";
+    return "; the key must be allowed to list the bucket, too, and with SSE-KMS kms:Decrypt";
   if (problem.code == "InvalidObjectState")
     return "; the object is in an archive class: bring it back, and end the bucket's transition rules";
   if (!problem.endpoint.empty())
@@ -166,6 +186,12 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
     request.headers["x-amz-object-lock-mode"] = lock_mode(false);
     request.headers["x-amz-object-lock-retain-until-date"] = lock_date(signed_at + options_.lock);
   }
+  if (begins_object(call) && !options_.server_side_encryption.empty())
+    request.headers["x-amz-server-side-encryption"] = options_.server_side_encryption;
+  if (begins_object(call) && !options_.kms_key.empty()) {
+    request.headers.try_emplace("x-amz-server-side-encryption", "aws:kms");
+    request.headers["x-amz-server-side-encryption-aws-kms-key-id"] = options_.kms_key;
+  }
   sign(request.headers, call.method, path, query, {keys.access_key, keys.secret_key, options_.region},
        signed_at);
   // So that a throttled upload costs no uplink.
@@ -240,7 +266,7 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
     wants_md5_ = true;
     kind = ErrorCode::kUnavailable;
   }
-  std::string advice = advice_on(problem, response, options_.region);
+  std::string advice = advice_on(call, problem, response, options_.region);
   if (options_.takes_keys_from_process() && refuses_keys(problem))
     advice = "; " +
              (process_.failure().empty() ? "check what store.credential_process prints" : process_.failure());
@@ -258,64 +284,98 @@ void S3Store::Session::note_date(const HttpResponse& response, Instant asked) {
     last_date_ = {std::chrono::system_clock::from_time_t(date) + 500ms, asked + (now() - asked) / 2};
 }
 
-Task<> S3Store::Session::call(S3Call call) {
-  const auto lane = static_cast<size_t>(call.urgency);
-  Semaphore::Permit room;
-  if (!call.body.empty()) room = co_await upload_bytes_.at(lane).acquire(size_of(call.body));
-  const auto slot = co_await lanes_.at(lane).acquire();
-  if (call.is_new_version && call.answer == S3Call::Answer::kStored) {
-    const UploadDigests digests = co_await upload_digests_of(call.body, notes_md5_);
-    call.headers["x-amz-content-sha256"] = digests.sha256;
-    if (options_.signing_key) {
-      const Timestamp date = last_date_.value_or(StoreDate{}).time;
-      call.headers[kSignatureHeader] =
-          sign_object(*options_.signing_key, call.key.substr(prefix_.size()), {date, digests.sha256});
-    }
-    call.headers[kDigestHeader] =
-        fmt::format("{}:{}:{}:{}", digests.front_sha256, digests.front_md5, digests.last_byte,
-                    uri_encode(call.key.substr(prefix_.size()), "/"));
-  } else {
-    call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
+Task<HttpHeaders> S3Store::Session::describe(std::string key, Chain content) {
+  const UploadDigests digests = co_await upload_digests_of(std::move(content), notes_md5_);
+  HttpHeaders headers;
+  headers[kPayloadHeader] = digests.sha256;
+  if (options_.signing_key) {
+    const Timestamp date = last_date_.value_or(StoreDate{}).time;
+    headers[kSignatureHeader] = sign_object(*options_.signing_key, key, {date, digests.sha256});
   }
+  headers[kDigestHeader] = fmt::format("{}:{}:{}:{}", digests.front_sha256, digests.front_md5,
+                                       digests.last_byte, uri_encode(key, "/"));
+  co_return headers;
+}
+
+// One attempt, unjudged. It counts in `stalls` if it has taken long.
+Task<HttpResponse> S3Store::Session::send_in_turn(const S3Call& call, unsigned& stalls) {
+  UploadWindow& window = windows_.at(static_cast<size_t>(call.urgency));
+  const uint64_t size = size_of(call.body);
+  const auto turn = co_await window.enter(size);
+  if (call.can_go_in_parts && window.needs_parts(size)) throw NeedsParts();
+  ++requests_;
+  const Instant began = now();
+  HttpResponse response = co_await send(call, stalls);
+  if (response.header("server").starts_with("SeaweedFS")) is_seaweedfs_ = true;
+  const bool is_taken = response.outcome == HttpOutcome::kAnswered && response.status / 100 == 2;
+  const bool is_long = now() - began > options_.stall;
+  if (is_long) ++stalls;
+  if (turn && is_taken) turn->arrived();
+  if (turn && !is_taken && is_long && !response.timed_out && response.outcome != HttpOutcome::kNotSent)
+    turn->was_cut();
+  co_return response;
+}
+
+Task<> S3Store::Session::call(S3Call call) {
+  const std::string kind = kind_of(call);
+  co_await refusals_.wait_for_turn(kind);
+  const auto slot = co_await lanes_.at(static_cast<size_t>(call.urgency)).acquire();
+  if (call.is_new_version && call.answer == S3Call::Answer::kStored)
+    call.headers.merge(co_await describe(call.key.substr(prefix_.size()), call.body));
+  if (!call.headers.contains(kPayloadHeader)) call.headers[kPayloadHeader] = co_await sha256_of(call.body);
   std::optional<Instant> deadline;
   unsigned stalls = 0;
   for (unsigned failures = 0;; ++failures) {
     if ((call.method == "POST" || (call.method == "PUT" && wants_md5_)) &&
         !call.headers.contains("content-md5"))
       call.headers["content-md5"] = co_await md5_of(call.body);
-    ++requests_;
     const Instant began = now();
-    const HttpResponse response = co_await send(call, stalls);
-    if (response.header("server").starts_with("SeaweedFS")) is_seaweedfs_ = true;
-    std::exception_ptr failure;
+    const HttpResponse response = co_await send_in_turn(call, stalls);
+    std::optional<Error> failure;
     try {
       judge(call, response);
       note_date(response, began);
       budget_.earn();
+      refusals_.lift(kind);
       has_met_bucket_ = true;
       co_return;
+    } catch (const ObjectRefused&) {
+      throw;
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) throw;
-      failure = std::current_exception();
+      failure = error;
     }
-    if (call.deadline && problem_in(response.body).code == "RequestTimeTooSkewed")
-      std::rethrow_exception(failure);
-    if (now() - began > options_.stall) ++stalls;
+    // Stores deny a request now and then to keys that work.
+    const bool may_be_stray = failure->code() == ErrorCode::kDenied && has_met_bucket_ &&
+                              !refusals_.has(kind) && failures < kRepeatsOfADenial;
+    const bool may_pass = failure->code() == ErrorCode::kUnavailable;
+    if (call.deadline && problem_in(response.body).code == "RequestTimeTooSkewed") throw Error(*failure);
     if (!deadline) deadline = now() + options_.patience;
-    if (!co_await budget_.wait_for_turn(failures, *deadline)) std::rethrow_exception(failure);
+    if (may_pass || may_be_stray) {
+      if (co_await budget_.wait_for_turn(failures, *deadline)) continue;
+    }
+    if (!may_pass) refusals_.note(kind, *failure);
+    throw Error(*failure);
   }
 }
 
 Task<std::optional<Error>> S3Store::Session::try_once(S3Call call) {
+  const std::string kind = kind_of(call);
+  try {
+    co_await refusals_.wait_for_turn(kind);
+  } catch (const Error& refusal) {
+    last_silence_ = now();  // That proves nothing about this object.
+    co_return refusal;
+  }
   const auto slot = co_await lanes_.at(static_cast<size_t>(call.urgency)).acquire();
-  call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
-  ++requests_;
-  const HttpResponse response = co_await send(call, 0);
+  call.headers[kPayloadHeader] = co_await sha256_of(call.body);
+  unsigned stalls = 0;
+  const HttpResponse response = co_await send_in_turn(call, stalls);
   try {
     judge(call, response);
   } catch (const Error& error) {
     co_return error;
   }
+  refusals_.lift(kind);
   co_return std::nullopt;
 }
 

@@ -9,8 +9,9 @@
 #include "base/util/error.h"
 #include "clients/net/http.h"
 #include "clients/s3/credential_process.h"
-#include "clients/s3/retry.h"
+#include "clients/s3/refusals.h"
 #include "clients/s3/s3_store.h"
+#include "clients/s3/upload_window.h"
 
 namespace varve {
 
@@ -26,17 +27,22 @@ struct S3Call {
   Urgency urgency = Urgency::kMetadata;
   std::vector<std::string> expected_errors;  // The error codes that count as answers.
   bool is_new_version = false;               // It gets the lock of S3Options.
-  std::optional<Timestamp> deadline;         // It is dated so long ago that the store refuses it after this.
+  bool can_go_in_parts = false;       // It throws NeedsParts once it is too large for its UploadWindow.
+  std::optional<Timestamp> deadline;  // It is dated so long ago that the store refuses it after this.
 
   Answer answer = Answer::kDocument;
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
   std::function<void(const HttpResponse&, const std::string& error)> accept;
 };
 
+struct NeedsParts : std::exception {};
+
 // The kind of Error for one of S3's error codes. kUnavailable is worth a retry.
 ErrorCode classify_s3_error(int status, std::string_view code);
 
-// Each plain upload notes FRONT_SHA256:FRONT_MD5:LAST_BYTE:KEY here, for verify_in_place().
+constexpr const char* kPayloadHeader = "x-amz-content-sha256";
+
+// Each put() notes FRONT_SHA256:FRONT_MD5:LAST_BYTE:KEY here, for verify_in_place().
 constexpr const char* kDigestHeader = "x-amz-meta-varve";
 
 // As S3 spells them. A date is rounded up to a second.
@@ -48,6 +54,8 @@ class S3Store::Session {
   explicit Session(S3Options options);
 
   Task<> call(S3Call call);
+  // The headers that an upload of that object begins with.
+  Task<HttpHeaders> describe(std::string key, Chain content);
   // As call(), for an object's content. Throws ObjectRefused for a failure that is that object's own.
   Task<> read(S3Call call);
   // The store has sent bytes of this object, so it can later show whether the store sends any.
@@ -70,6 +78,7 @@ class S3Store::Session {
 
  private:
   Task<std::optional<Error>> try_once(S3Call call);
+  Task<HttpResponse> send_in_turn(const S3Call& call, unsigned& stalls);
   bool was_refused(const std::string& key) const;
   Task<std::optional<bool>> sends_others(const S3Call& call);
   Task<bool> is_refused_alone(const S3Call& call, ErrorCode failure);
@@ -88,6 +97,7 @@ class S3Store::Session {
   CredentialProcess process_{options_.credential_process};
   bool goes_direct_ = false;  // The proxy could not be reached, and the store could.
   RetryBudget budget_;
+  Refusals refusals_{budget_};
   Duration clock_error_{};  // The store's clock less ours, once it has refused ours.
   bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.
   bool notes_md5_ = false;  // The store answers a copy with no SHA-256.
@@ -102,7 +112,8 @@ class S3Store::Session {
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
   std::array<Semaphore, 3> lanes_{Semaphore(480), Semaphore(480), Semaphore(32)};
-  std::array<Semaphore, 3> upload_bytes_{Semaphore(256 * kMiB), Semaphore(384 * kMiB), Semaphore(64 * kMiB)};
+  std::array<UploadWindow, 3> windows_{UploadWindow(256 * kMiB), UploadWindow(384 * kMiB),
+                                       UploadWindow(64 * kMiB)};
 };
 
 }  // namespace varve

@@ -43,10 +43,34 @@ Bytes requested_part(const HttpResponse& response, std::optional<uint64_t> offse
   return response.body.slice(wanted.offset - first, wanted.length);
 }
 
+using Query = std::map<std::string, std::string>;
+
+bool set_cursor(Query& query, const std::string& parameter, std::string_view value) {
+  query.erase(parameter);
+  if (!value.empty()) query[parameter] = value;
+  return !value.empty();
+}
+
+bool go_on_with_versions(pugi::xml_node page, Query& query) {
+  set_cursor(query, "version-id-marker", page.child_value("NextVersionIdMarker"));
+  return set_cursor(query, "key-marker", page.child_value("NextKeyMarker"));
+}
+
+// A store that lacks ListObjectsV2 answers with the first kind of listing, which goes on from a key. It need
+// not name that key.
+bool go_on_with_objects(pugi::xml_node page, Query& query) {
+  if (set_cursor(query, "continuation-token", page.child_value("NextContinuationToken"))) return true;
+  std::string_view last = page.child_value("NextMarker");
+  if (last.empty()) {
+    for (const pugi::xml_node object : page.children("Contents")) last = object.child_value("Key");
+  }
+  query.erase("list-type");
+  return set_cursor(query, "marker", last);
+}
+
 }  // namespace
 
-const S3Store::Listing S3Store::kVersionListing{
-    "ListVersionsResult", {{"NextKeyMarker", "key-marker"}, {"NextVersionIdMarker", "version-id-marker"}}};
+const S3Store::Listing S3Store::kVersionListing{"ListVersionsResult", go_on_with_versions};
 
 S3Store::S3Store(S3Options options)
     : session_(std::make_unique<Session>(std::move(options))), is_locked_(session_->lock_period() > 0s) {}
@@ -62,15 +86,21 @@ Task<> S3Store::put(std::string key, Chain content, Urgency urgency) {
   const uint64_t size = size_of(content);
   queued_bytes_ += size;
   const Defer ended([&] { queued_bytes_ -= size; });
-  co_await session_->call({.method = "PUT",
-                           .key = session_->prefix() + key,
-                           .body = std::move(content),
-                           .urgency = urgency,
-                           .is_new_version = true,
-                           .answer = S3Call::Answer::kStored,
-                           .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
-                             expiration_ = response.header("x-amz-expiration");
-                           }});
+  try {
+    co_return co_await session_->call(
+        {.method = "PUT",
+         .key = session_->prefix() + key,
+         .body = content,
+         .urgency = urgency,
+         .is_new_version = true,
+         .can_go_in_parts = true,
+         .answer = S3Call::Answer::kStored,
+         .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+           expiration_ = response.header("x-amz-expiration");
+         }});
+  } catch (const NeedsParts&) {  // NOLINT(bugprone-empty-catch): a handler cannot wait.
+  }
+  co_await put_in_parts(std::move(key), std::move(content), urgency);
 }
 
 Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, Urgency urgency) {
@@ -125,12 +155,9 @@ Task<> S3Store::read_pages(const Listing& kind, S3Call call, std::function<void(
     take(page);
     more = page.child("IsTruncated").text().as_bool();
     const auto before = call.query;
-    for (const auto& [element, parameter] : kind.cursor) {
-      call.query.erase(parameter);
-      if (*page.child_value(element) != 0) call.query[parameter] = page.child_value(element);
-    }
+    const bool can_go_on = kind.go_on(page, call.query);
     repeats = call.query == before ? repeats + 1 : 0;
-    if (more && (!call.query.contains(kind.cursor.front().second) || repeats > kMostRepeats)) {
+    if (more && (!can_go_on || repeats > kMostRepeats)) {
       throw Error(ErrorCode::kFailed, "the store cut a listing short, and does not say how to go on");
     }
   };
@@ -141,7 +168,7 @@ Task<> S3Store::read_pages(const Listing& kind, S3Call call, std::function<void(
 }
 
 Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
-  static const Listing kObjects{"ListBucketResult", {{"NextContinuationToken", "continuation-token"}}};
+  static const Listing kObjects{"ListBucketResult", go_on_with_objects};
   std::vector<ListedObject> objects;
   const S3Call call{.query = {{"list-type", "2"}, {"prefix", session_->prefix() + prefix}},
                     .urgency = Urgency::kBackground};

@@ -28,6 +28,10 @@ struct S3Options {
   // Address the bucket as BUCKET.HOST. Off, since that needs a name in DNS for each bucket. Set it for a
   // store that refuses the bucket in the path. It gains nothing else, and has no journal entry.
   bool virtual_host = false;
+  // These two ask the store to encrypt each new object, for a bucket whose policy demands that. Unset, since
+  // objects are encrypted already, and some stores refuse the request. See journal/store-dialects.md.
+  std::string server_side_encryption;
+  std::string kms_key;
   Duration patience = 20s;  // A call gives up after failing for this long.
   Duration stall = 10s;     // A request that moves no byte for this long has failed.
   // Each put asks for Object Lock in compliance mode, for this long, so a stolen key cannot erase history.
@@ -88,6 +92,9 @@ class S3Store : public ObjectStore, public VersionedStore {
   // under 15 minutes away. Returns false if the store refuses such requests.
   Task<bool> remove_before(std::vector<std::string> keys, Timestamp deadline);
 
+  // As put(), in parts of 5 MiB that are each tried again by themselves. put() does so where uploads are cut.
+  Task<> put_in_parts(std::string key, Chain content, Urgency urgency);
+
   // Does nothing if these credentials own it already.
   Task<> create_bucket();
 
@@ -108,8 +115,8 @@ class S3Store : public ObjectStore, public VersionedStore {
 
   struct Listing {
     const char* root;
-    std::vector<std::pair<const char*, const char*>>
-        cursor;  // Each element, and the parameter that it fills.
+    // Sets the query for the page after this one, and says whether it could.
+    bool (*go_on)(pugi::xml_node page, std::map<std::string, std::string>& query);
   };
   static const Listing kVersionListing;
   Task<> read_pages(const Listing& kind, S3Call call, std::function<void(pugi::xml_node)> take,
@@ -133,8 +140,10 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<std::optional<LockRule>> lock_of_new_object();
   Task<bool> outlives_overwriting(VersionName empty);
 
-  Task<std::optional<std::string>> begin_upload(std::string full_key);
-  Task<> abort_left_uploads();
+  Task<std::optional<std::string>> begin_upload(std::string full_key,
+                                                std::map<std::string, std::string> headers = {});
+  Task<bool> finish_upload(std::string full_key, std::string id, std::vector<Chain> parts, Urgency urgency);
+  Task<> abort_uploads_older_than(Duration age, std::string full_prefix);
   Task<std::optional<uint64_t>> verify_by_copy(std::string key, std::string upload);
 
   std::unique_ptr<Session> session_;
@@ -142,6 +151,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   bool copies_with_sha256_ = true;
   bool has_begun_upload_ = false;
   Instant tidies_from_ = Instant::min();
+  Instant tidies_parts_from_ = Instant::min();
   std::string expiration_;  // What the store said of the last upload, if a rule will expire it.
   uint64_t queued_bytes_ = 0;
   bool is_locked_ = false;

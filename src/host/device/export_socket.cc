@@ -10,6 +10,7 @@
 
 #include "base/util/error.h"
 #include "host/device/large_sectors.h"
+#include "host/nbd/protocol.h"
 
 namespace varve::device {
 namespace {
@@ -74,7 +75,7 @@ uint64_t ExportSocket::flags() const {
   const auto flag = [&](int (*has)(nbd_handle*), uint64_t bit) { return has(handle_.get()) == 1 ? bit : 0; };
   return NBD_FLAG_HAS_FLAGS | flag(nbd_is_read_only, NBD_FLAG_READ_ONLY) |
          flag(nbd_can_flush, NBD_FLAG_SEND_FLUSH) | flag(nbd_can_fua, NBD_FLAG_SEND_FUA) |
-         flag(nbd_can_trim, NBD_FLAG_SEND_TRIM);
+         flag(nbd_can_trim, NBD_FLAG_SEND_TRIM) | flag(nbd_can_zero, nbd::kSendWriteZeroes);
 }
 
 }  // namespace varve::device

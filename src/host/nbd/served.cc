@@ -5,6 +5,7 @@
 #include "base/util/units.h"
 #include "clients/s3/object_refused.h"
 #include "history/outage.h"
+#include "history/patient_store.h"
 
 namespace varve::nbd {
 namespace {
@@ -104,7 +105,9 @@ class Served::Volume : public Export {
         failure = error;
       }
       if (is_refusal(*failure)) {
-        if (now() - began >= kPatienceWithRefusal) throw Error(*failure);
+        const Duration patience =
+            is_busy_refusal(*failure) ? PatientStore::kLongestOutage : kPatienceWithRefusal;
+        if (now() - began >= patience) throw Error(*failure);
       } else if (!co_await is_outage(served_.reader_.moment().source(), failure->code())) {
         throw Error(*failure);
       }

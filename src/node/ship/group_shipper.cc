@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kLongestPauseForOperator = 5s;
+constexpr Duration kPauseForEachGroup = 250ms;
 constexpr uint64_t kMaxQueueMemory = 64 * kMiB;
 constexpr uint64_t kWindowWithoutWrites = 16 * kMiB;
 constexpr Duration kNewsWithoutWritesWaits = 2s;
@@ -127,19 +128,26 @@ Task<> GroupShipper::take_committed(uint64_t max_bytes) {
 }
 
 Task<> GroupShipper::run() {
-  for (bool is_first = true;; is_first = false) {
+  for (bool is_first = true, was_denied = false;; is_first = false) {
     Duration pause = kRetryPause;
     try {
       if (is_first) co_await start_ahead();
       co_await ship();
     } catch (const Error& error) {
-      if (std::exchange(trouble_, error.what()) != error.what() && !log_->deposed())
-        spdlog::warn("shipping {}: {}", log_->group().name, error.what());
+      // Each denial names another key.
+      const bool is_known =
+          trouble_ == error.what() || (was_denied && !trouble_.empty() && error.code() == ErrorCode::kDenied);
+      was_denied = error.code() == ErrorCode::kDenied;
+      trouble_ = error.what();
+      if (!is_known && !log_->deposed()) spdlog::warn("shipping {}: {}", log_->group().name, error.what());
       has_fenced_ = is_ahead_ = false;
       if (error.code() != ErrorCode::kUnavailable) inherited_.reset();  // The bucket may have gone back.
       if (error.code() == ErrorCode::kFenced) co_return;
-      if (error.code() == ErrorCode::kFailed)
-        pause = std::clamp((now() - last_commit_) / 100, kRetryPause, kLongestPauseForOperator);
+      if (error.code() == ErrorCode::kFailed || was_denied) {
+        const Duration for_all = kPauseForEachGroup * std::ssize(shared_.catalogue.logs.all());
+        pause = std::clamp((now() - last_commit_) / 100, kRetryPause,
+                           std::max(kLongestPauseForOperator, for_all));
+      }
     }
     co_await sleep_for(pause);
   }

@@ -2,8 +2,8 @@
 demand. No setting sends that header, so nothing ships, and `doctor` and `status` answer the refused PUT
 with the advice to allow listing.
 
-Right: a setting sends the header (put it in SETTING); or at least the advice fits an upload. CONTROL=1 has
-no such policy.
+Right: a setting sends the header, and it ships. As on S3, the parts of an upload must come without it.
+CONTROL=1 has no such policy.
 """
 
 import contextlib
@@ -63,16 +63,15 @@ def start_front(store, bend):
     return f"http://127.0.0.1:{front.server_port}/varve"
 
 
-SETTING = ()
+SETTING = ("--set", "store.server_side_encryption=AES256")
 DEMANDS = threading.Event()
 
 
 def policy(request, ask):
-    if (
-        DEMANDS.is_set()
-        and request.command == "PUT"
-        and "x-amz-server-side-encryption" not in request.headers
-    ):
+    is_asked = "x-amz-server-side-encryption" in request.headers
+    is_plain = request.command == "PUT" and "uploadId=" not in request.path
+    begins_object = is_plain or (request.command == "POST" and "?uploads" in request.path)
+    if DEMANDS.is_set() and is_asked != begins_object:
         return 403, [], b"<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>"
     return ask()
 
@@ -86,7 +85,7 @@ def scenario():
         code = lab.varve("wait", "g", "--protected", "--shipped", "--timeout", "20s", check=False).returncode
         told = lab.varve("--config", lab.home / "cluster.toml", "doctor", check=False).stdout
         say(told)
-        return code and "allowed to list" in told, f"wait --shipped exits with {code}"
+        return code or "AccessDenied" in told, f"wait --shipped exits with {code}"
 
 
 main(scenario)

@@ -1,0 +1,40 @@
+# Long uploads
+
+## The problem
+
+Traefik gives a request's body 60 s by default. A model tester put such a proxy before the store, on a link of 8 Mbit/s, and protected 150 MB. Nothing had shipped after 420 s and 400 MB. At 16 Mbit/s it passed.
+
+A node that has not measured its link sends about 100 MB at once. Those uploads share the link, so all were cut together, and all began again together. The pacing learns only from uploads that arrive, so it never learned.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Begin by assuming a slower link | Every fast site pays at each start, and a link that turns slow later still sticks |
+| After a cut, send one pack at a time | A pack of 64 MiB takes 67 s on that link even alone |
+| Drop the packs, and reduce their writes again into smaller ones | It reaches 1 MiB, and not 5. But a mirror, a hollowed pack and a rebuilt one have no writes to reduce again |
+| Always upload in parts | Two more requests and round trips for each pack, and an MD5 of every byte. The parts would still share the link, and be cut together |
+| **After a cut, bound the bytes under way, and send in parts what is over that bound** | Built, in the client, so it covers every writer |
+
+## The rule
+
+A cut is an upload that the other end has failed after more than 10 s. The window then closes, so that one upload of at most 5 MiB goes alone. Each that arrives shows the link's rate, and the window becomes what that carries in a third of the time that was allowed.
+On a fast link the first part therefore opens it wide again, and an accident costs one object in parts. The window took the place of the fixed bound on bytes, which was held across retries, and is taken for each attempt.
+
+| Thought | Why not |
+| --- | --- |
+| Count our own time-outs as cuts | In an outage that drops packets, uploads would then queue behind one that waits 84 s to give up |
+| Count quick failures too | Stores reset connections at random. A limit of 3 s learned from one would throttle a link that is merely full |
+| Remember the limit for good | One accident would change a thin link's pacing until a restart. Forgetting it after an hour costs a real limit at most one cut an hour |
+
+An upload in parts carries the same digests and signature as a plain one, and MinIO verifies it in place. One that fails is aborted. Those of a process that died are aborted after a day, by the next that uploads in parts.
+
+## Result
+
+RESULT_PROXY
+
+In the simulated link of `UploadWindow.*`, three nodes' uploads are each cut once, and the rest takes under 5% more than the link needs.
+
+## What is left
+
+The first minute is lost. A limit of under 10 s is not learned, and a node whose share of the link cannot carry 5 MiB within the limit still sticks. Downloads are not bounded in this way.
