@@ -66,7 +66,7 @@ groups:
           since: "{{ $value | humanizeTimestamp }}"
           remedy: "varve status says why."
       - alert: VarveNeedsAttention
-        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"bookmarks-fail|node-without-etcd|unanswered"})
+        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"bookmarks-fail|node-without-etcd|unanswered|webhook-failing"})
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "base/runtime/offload.h"
+#include "config/renewal.h"
 #include "stored/catalogue/hidden_history.h"
 
 namespace varve::cli {
@@ -24,25 +25,33 @@ TlsNetwork& Invocation::network() {
   if (!network_) {
     require_credentials(config());
     network_.emplace(config().credentials);
-    // A pipe can be read only once.
-    if (is_regular_file(options_.config_file))
-      tasks_.spawn(repeat("reloading the credentials", 0s, [this] { return follow_credentials(); }));
+    follow_certificates();
   }
   return *network_;
 }
 
-Task<> Invocation::follow_credentials() {
+void Invocation::follow_certificates() {
+  // A pipe can be read only once.
+  if (!std::exchange(follows_certificates_, true) && is_regular_file(options_.config_file))
+    tasks_.spawn(repeat("reloading the credentials", 0s, [this] { return take_up_renewals(); }));
+}
+
+Task<> Invocation::take_up_renewals() {
   co_await sleep_for(kReloadEvery);
-  const TlsCredentials fresh = co_await offload(
-      Pool::kBlocking, [this] { return load_config(options_.config_file, options_.settings).credentials; });
-  if (fresh.certificate == config_->credentials.certificate) co_return;
-  // A file that now names someone else is no renewal.
-  const Subject holder = inspect_certificate(fresh.certificate).subject;
-  const Subject former = inspect_certificate(config_->credentials.certificate).subject;
-  if (holder.name != former.name || holder.role != former.role || holder.addresses != former.addresses)
-    co_return;
-  network_->renew(fresh);
-  config_->credentials = fresh;
+  const Config fresh = co_await offload(
+      Pool::kBlocking, [this] { return load_config(options_.config_file, options_.settings); });
+  const bool has_own = is_renewal(fresh.credentials, config_->credentials);
+  // A config of the same name for another cluster would cut a node or a member off from this one's etcd.
+  const bool has_for_etcd = fresh.etcd.credentials.authority == config_->etcd.credentials.authority &&
+                            is_renewal(fresh.etcd.credentials, config_->etcd.credentials);
+  const KeyPair& web = fresh.web.certificate;
+  const bool has_for_web =
+      web.certificate != config_->web.certificate.certificate && (web.key.empty() || is_pair(web));
+  if (!has_own && !has_for_etcd && !has_for_web) co_return;
+  if (has_own && network_) network_->renew(fresh.credentials);
+  if (has_own) config_->credentials = fresh.credentials;
+  if (has_for_etcd) config_->etcd.credentials = fresh.etcd.credentials;
+  if (has_for_web) config_->web.certificate = web;
   renewed_.notify();
   spdlog::info("now using the renewed certificate");
 }

@@ -37,8 +37,9 @@ class Invocation {
 
   // Who the config's certificate says that we are.
   Identity identity() { return network().identity(); }
-  // It takes up a renewed certificate within seconds of the config file changing.
-  TlsNetwork& network();
+  TlsNetwork& network();  // It follows the certificates.
+  // From now on config() takes up each renewed certificate within seconds of its file changing.
+  void follow_certificates();
   Signal& renewed() { return renewed_; }
   ClusterClient& cluster();
 
@@ -66,13 +67,14 @@ class Invocation {
   bool has_printed() const { return has_printed_; }
 
  private:
-  Task<> follow_credentials();
+  Task<> take_up_renewals();
   S3Store& open_following(const StoreConfig& store, const std::filesystem::path& file);
 
   EventLoop& loop_;
   GlobalOptions options_;
   bool has_printed_ = false;
   bool may_exit_past_hung_calls_ = false;
+  bool follows_certificates_ = false;
   Signal renewed_;
   std::optional<Config> config_;
   std::optional<TlsNetwork> network_;

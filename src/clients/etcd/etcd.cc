@@ -187,6 +187,10 @@ Task<std::vector<std::string>> Etcd::silent_members() {
   co_return std::vector(silent.begin(), silent.end());
 }
 
+void Etcd::use_certificate(std::string certificate, std::string key) {
+  gateway_->http().use_certificate(std::move(certificate), std::move(key));
+}
+
 Task<bool> Etcd::reclaim_space() {
   auto alarms = items(
       co_await gateway_->maintain(gateway_->member(), "maintenance/alarm", {{"action", "GET"}}), "alarms");

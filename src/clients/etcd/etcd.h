@@ -58,6 +58,9 @@ class Etcd : public Kv {
   // first.
   void use_endpoints(const std::vector<Address>& endpoints);
 
+  // For the calls from now on. Both in PEM.
+  void use_certificate(std::string certificate, std::string key);
+
   // Raft's term in the last answer.
   uint64_t term() const;
 

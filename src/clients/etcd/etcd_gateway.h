@@ -29,6 +29,7 @@ class Etcd::Gateway {
   Task<Json> maintain(size_t member, std::string path, Json request);
 
   void use_endpoints(const std::vector<Address>& endpoints);
+  HttpClient& http() { return http_; }
   std::vector<size_t> members() const { return used_; }
   const Address& endpoint(size_t member) const { return endpoints_[member]; }
   size_t index_of(const Address& endpoint);

@@ -169,6 +169,13 @@ std::unique_ptr<HttpStream> HttpClient::open(HttpRequest request) {
   return std::make_unique<HttpStream>(*worker_, worker_->submit(std::move(request), true));
 }
 
+void HttpClient::use_certificate(std::string certificate, std::string key) {
+  HttpLink& link = worker_->link();
+  const std::lock_guard lock(link.certificate_mutex);
+  link.options.certificate = std::move(certificate);
+  link.options.key = std::move(key);
+}
+
 void HttpClient::set_upload_rate(uint64_t rate) {
   worker_->link().upload_rate = rate;
   worker_->wake();

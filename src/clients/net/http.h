@@ -82,6 +82,9 @@ class HttpClient {
   Task<HttpResponse> send(HttpRequest request);
   std::unique_ptr<HttpStream> open(HttpRequest request);
 
+  // For the requests from now on. Both in PEM.
+  void use_certificate(std::string certificate, std::string key);
+
   // Caps the bodies of all requests together, in bytes a second. Zero for no cap.
   void set_upload_rate(uint64_t rate);
 

@@ -132,6 +132,7 @@ void HttpTransfer::configure_tls() {
   set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   set_pem(CURLOPT_CAINFO_BLOB, link_.options.ca);
   set_pem(CURLOPT_PROXY_CAINFO_BLOB, link_.options.proxy_ca);
+  const std::lock_guard lock(link_.certificate_mutex);
   set_pem(CURLOPT_SSLCERT_BLOB, link_.options.certificate);
   set_pem(CURLOPT_SSLKEY_BLOB, link_.options.key);
   if (!link_.options.ca.empty()) set(CURLOPT_CAINFO, nullptr);

@@ -14,6 +14,7 @@ namespace varve {
 // What the transfers of one client share.
 struct HttpLink {
   HttpOptions options;
+  std::mutex certificate_mutex;  // For that and its key, which alone may change.
   std::atomic<uint64_t> upload_rate{0};
   std::atomic<uint64_t> uploaded_bytes{0};
   std::atomic<uint64_t> downloaded_bytes{0};

@@ -30,7 +30,7 @@ std::string unix_path(const ServerOptions& options) {
 Local::endpoint resolve_unix(const std::string& path) {
   if (path.size() >= sizeof(sockaddr_un::sun_path))
     throw Error(ErrorCode::kUsage, "the socket's path {:?} is longer than 107 bytes", path);
-  struct stat found{};
+  struct stat found {};
   if (::lstat(path.c_str(), &found) != 0) return {path};
   if (!S_ISSOCK(found.st_mode)) throw Error(ErrorCode::kExists, "{} exists, and is not a socket", path);
   boost::system::error_code error;
@@ -64,7 +64,7 @@ Tcp::endpoint resolve_safely(const ServerOptions& options) {
 }
 
 std::string place_of_file(const std::string& path) {
-  struct stat found{};
+  struct stat found {};
   return ::lstat(path.c_str(), &found) == 0 ? fmt::format("file {} {}", found.st_dev, found.st_ino) : "";
 }
 
@@ -158,11 +158,14 @@ std::unique_ptr<TlsContext> load_tls(const ServerOptions& options) {
       X509_STORE_set_flags(trusted, X509_V_FLAG_CRL_CHECK | X509_V_FLAG_CRL_CHECK_ALL);
       // As for QEMU, a list only revokes. One that has grown old, or is of another authority, shuts nobody
       // out.
-      tls->set_verify_callback([](bool is_sound, asio::ssl::verify_context& context) {
-        const int fault = X509_STORE_CTX_get_error(context.native_handle());
-        return is_sound || fault == X509_V_ERR_CRL_HAS_EXPIRED || fault == X509_V_ERR_CRL_NOT_YET_VALID ||
-               fault == X509_V_ERR_UNABLE_TO_GET_CRL;
-      });
+      // Asio would free a callback of its own with this object, which a handshake can outlive.
+      SSL_CTX_set_verify(tls->native_handle(), SSL_CTX_get_verify_mode(tls->native_handle()),
+                         [](int is_sound, X509_STORE_CTX* context) -> int {
+                           const int fault = X509_STORE_CTX_get_error(context);
+                           return is_sound != 0 || fault == X509_V_ERR_CRL_HAS_EXPIRED ||
+                                  fault == X509_V_ERR_CRL_NOT_YET_VALID ||
+                                  fault == X509_V_ERR_UNABLE_TO_GET_CRL;
+                         });
     }
     return tls;
   } catch (const boost::system::system_error& error) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/nbd/certificate_watch.h"
 #include "host/nbd/client.h"
 
 namespace varve::nbd {
@@ -25,7 +26,10 @@ class Server::Impl {
       : house_{std::move(exports), std::move(inherited.tls), options.handshake_limit},
         acceptor_(std::move(inherited.acceptor)) {
     for (Connection& connection : inherited.clients) serve(std::move(connection));
+    if (house_.tls && options.tls_certificates) certificates_.emplace(options, *house_.tls);
   }
+
+  std::string trouble() const { return certificates_ ? certificates_->trouble() : ""; }
 
   const Acceptor& acceptor() const { return *acceptor_; }
 
@@ -74,6 +78,7 @@ class Server::Impl {
       }
     }
     clients_.clear();
+    certificates_.reset();
     connections.tls = std::move(house_.tls);
     co_return connections;
   }
@@ -126,6 +131,7 @@ class Server::Impl {
 
   Client::House house_;
   std::unique_ptr<Acceptor> acceptor_;  // Gone once draining.
+  std::optional<CertificateWatch> certificates_;
   bool is_paused_ = true;
   std::list<Client> clients_;
   Scope serving_;
@@ -149,6 +155,7 @@ Server::~Server() = default;
 
 const Acceptor& Server::acceptor() const { return impl_->acceptor(); }
 std::set<std::string> Server::exports_in_use() const { return impl_->exports_in_use(); }
+std::string Server::trouble() const { return impl_->trouble(); }
 size_t Server::client_count() const { return impl_->client_count(); }
 void Server::add_export(const std::string& name, Export& added) { impl_->exports()[name] = &added; }
 void Server::remove_export(const std::string& name) { impl_->exports().erase(name); }

@@ -50,6 +50,7 @@ class Server {
   const Acceptor& acceptor() const;
   std::set<std::string> exports_in_use() const;
   size_t client_count() const;
+  std::string trouble() const;  // What needs an operator, if anything.
 
   // One that is removed must have no client. It need not outlive those that wait for its start.
   void add_export(const std::string& name, Export& added);

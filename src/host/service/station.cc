@@ -153,6 +153,7 @@ void Station::report_to_upgrade() {
 void Station::make_volumes() {
   splitter::SplitterOptions settings = options.splitter;
   settings.inherited = inherited;
+  settings.trouble_of_host = [this] { return server ? server->trouble() : ""; };
   settings.boot_marks = splitter::marks_in_kernel(options.state);
   for (const auto& [name, primary] : primaries) settings.volumes.push_back(describe(name));
   volumes.emplace(*state, cluster, settings);

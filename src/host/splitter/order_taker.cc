@@ -14,8 +14,9 @@ constexpr Duration kJobRemembered = 1min;
 
 }  // namespace
 
-OrderTaker::OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer)
-    : cluster_(cluster), volume_(volume), freezer_(freezer) {
+OrderTaker::OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer,
+                       std::function<std::string()> trouble_of_host)
+    : cluster_(cluster), volume_(volume), freezer_(freezer), trouble_of_host_(std::move(trouble_of_host)) {
   polling_.spawn(keep_polling());
 }
 
@@ -38,6 +39,7 @@ Task<> OrderTaker::poll(Location at) {
     forget_old_jobs();
     request.session = volume_.session();
     request.trouble = volume_.trouble();
+    if (request.trouble.empty()) request.trouble = trouble_of_host_();
     const std::vector<Order> orders = co_await cluster_.rpc().call(at.leader, request, kOrderPollLasts + 1s);
     bool all_done = true;
     for (const Order& order : orders) all_done = find_or_start(order).status.done && all_done;

@@ -8,7 +8,8 @@ namespace varve::splitter {
 
 class OrderTaker {
  public:
-  OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer);
+  OrderTaker(ClusterClient& cluster, Volume& volume, Freezer& freezer,
+             std::function<std::string()> trouble_of_host);
 
  private:
   struct Job {
@@ -27,6 +28,7 @@ class OrderTaker {
   ClusterClient& cluster_;
   Volume& volume_;
   Freezer& freezer_;
+  std::function<std::string()> trouble_of_host_;
   Signal job_ended_;
   std::map<uint64_t, Job> jobs_;
   Scope polling_;

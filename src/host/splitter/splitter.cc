@@ -97,7 +97,7 @@ Task<> Splitter::run(Entry& entry) {
   options_.on_start(name);
   entry.has_started = true;
   changed_.notify();
-  const OrderTaker orders(host_.cluster, volume, freezers_.at(volume.name().group));
+  const OrderTaker orders(host_.cluster, volume, freezers_.at(volume.name().group), options_.trouble_of_host);
   const Error reason = co_await volume.wait_for_failure();
   options_.on_failure(name, reason.what());
   give_up(entry, Error(ErrorCode::kFailed, "stopped serving {}: {}", name, reason.what()));

@@ -41,6 +41,9 @@ struct SplitterOptions {
   // For a volume that the log does not have, and whose start takes a while.
   std::function<void(const std::string& volume, std::string_view reason)> on_delay = [](auto&, auto) {};
 
+  // It is reported for each volume that has no trouble of its own.
+  std::function<std::string()> trouble_of_host = [] { return ""; };
+
   std::vector<VolumeName> named;  // If set, all that it was given, whether or not their primaries opened.
 
   // It goes on with no volume to serve, since it may be given one.

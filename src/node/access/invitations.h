@@ -21,6 +21,8 @@ class Invitations {
 
   Invitations(Parts parts, RpcServer& server);
 
+  void sign_with(TlsCredentials signer) { parts_.signer = std::move(signer); }
+
   Task<Invited> invite(Identity caller, InviteRequest request);
   Task<Joined> join(Identity guest, JoinRequest request);
   Task<std::optional<Joined>> renew(Identity host, RenewHostRequest request);

@@ -9,6 +9,7 @@
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/catalogue/stray_list.h"
 #include "node/collect/burial.h"
+#include "node/control/webhook_record.h"
 #include "node/history/origins.h"
 #include "protocol/origin_messages.h"
 
@@ -106,7 +107,11 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     inventory.nodes = co_await with_timeout(2s, "asking etcd", load_all<NodeInfo>(parts_.kv, node_key("")));
     if (only_group.empty()) inventory.groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
     inventory.bucket_trouble = trouble_of((co_await load<Owner>(parts_.kv, std::string(kOwnerKey))).value);
-    if (only_group.empty()) inventory.doubt_of_revocations = co_await load_doubt_of_revocations(parts_.kv);
+    if (only_group.empty()) {
+      inventory.doubt_of_revocations = co_await load_doubt_of_revocations(parts_.kv);
+      inventory.expiries = co_await load_expiries(parts_.kv, parts_.directory, parts_.credentials);
+      inventory.webhook_fails_since = co_await control::load_webhook_failure(parts_.kv);
+    }
     inventory.failed_volumes = co_await load_failed_volumes(parts_.kv);
     if (!only_group.empty())
       std::erase_if(inventory.failed_volumes,

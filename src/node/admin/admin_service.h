@@ -19,6 +19,7 @@ class AdminService {
     LogService& logs;
     CatalogueService& catalogues;
     Bucket bucket;
+    CredentialList& credentials;
   };
 
   AdminService(Parts parts, RpcServer& server);

@@ -112,6 +112,13 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "A host was told to protect {}, but there is no such group, or that volume is another host's",
      "Its disk is not protected. Mend the name on that host, or create the group, and start its splitter "
      "again."},
+    {kCertificateExpiring, "certificate-expiring", kWarning, kNone, "",
+     "The certificate of {} expires within 30 days, or has expired",
+     "Run `varve credentials renew` on its config, and put that where it is used. For a console, replace "
+     "web.certificate. No restart is needed."},
+    {kWebhookFailing, "webhook-failing", kWarning, kNone, "",
+     "The webhook takes no events, so nobody may be hearing of trouble",
+     "`varve webhook show` says why. The events are tried again for a day."},
     {kHostIdle, "host-idle", kWarning, kNone, "", "No volume is protected on {}, though enrolled",
      "Start `varve protect` there. If a host is not needed, end it with `varve credentials revoke HOST`."},
     {kUnanswered, "unanswered", kWarning, kNone, "",

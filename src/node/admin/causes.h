@@ -46,6 +46,8 @@ enum class Cause : uint8_t {
   kNodeSlow,
   kHostTrouble,
   kVolumeRefused,
+  kCertificateExpiring,
+  kWebhookFailing,
   kHostIdle,
   kUnanswered,
   kRollingBack,

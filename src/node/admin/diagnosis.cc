@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/util/units.h"
+#include "config/renewal.h"
 #include "node/lock/lock_schedule.h"
 #include "node/log/intake.h"
 #include "protocol/timeouts.h"
@@ -215,6 +216,26 @@ void examine_idle_hosts(ClusterReport& report) {
   }
 }
 
+// A host that protects nothing may be gone, and stops no write.
+void examine_certificates(ClusterReport& report) {
+  const auto examine = [&](const std::string& subject, Timestamp end) {
+    if (end - report.time >= kRenewWithin) return;
+    report.symptoms.push_back(
+        {kCertificateExpiring, subject, {}, fmt::format("That of {} ends at {}", subject, format_time(end))});
+  };
+  for (const auto& [role, holder, end] : report.expiries)
+    examine(role == "node" ? holder : fmt::format("{}/{}", role, holder), end);
+  for (const EnrolledHost& host : report.hosts) {
+    const auto is_its = [&](const auto& entry) { return entry.second.host == host.record.name; };
+    const auto serves = [&](const GroupReport& group) {
+      return group.log && std::ranges::any_of(group.state().volumes, is_its);
+    };
+    if (host.expires && *host.expires - report.time < kRenewWithin &&
+        std::ranges::any_of(report.groups, serves))
+      examine(host.record.name, *host.expires);
+  }
+}
+
 void examine_shipping(GroupReport& group, const ClusterReport& report) {
   const ShipStatus& ship = group.ship;
   const Duration lag = ship.lag.value_or(Duration::max());
@@ -309,6 +330,9 @@ void diagnose(ClusterReport& report) {
   }
   examine_failed_volumes(report);
   examine_idle_hosts(report);
+  examine_certificates(report);
+  if (report.webhook_fails_since)
+    report.symptoms.push_back({kWebhookFailing, "", report.webhook_fails_since});
   examine_damage(report);
   for (const NodeReport& node : report.nodes) examine_node(node, report, report.symptoms);
   for (const Address& member : report.silent_etcd_members)

@@ -11,6 +11,7 @@
 #include "base/util/defer.h"
 #include "base/util/units.h"
 #include "clients/s3/fit_store.h"
+#include "config/renewal.h"
 #include "node/access/credential_list.h"
 #include "node/admin/disk_room.h"
 #include "node/etcd/member_list.h"
@@ -23,7 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 using enum Severity;
 
-constexpr Duration kRenewWithin = std::chrono::days(30);
 constexpr Duration kSlowestSync = 2ms;
 
 // Of small overwrites, as the journal makes them.
@@ -61,8 +61,7 @@ void Doctor::check_config_file(const fs::path& file) {
 
 void Doctor::check_expiry(const std::string& subject, const std::string& holder, Timestamp expires) {
   const Duration left = expires - runtime().wall_time();
-  const std::string advice =
-      "Run `varve credentials renew` on its config, and put that where it is used. Restart a node.";
+  const std::string advice = "Run `varve credentials renew` on its config, and put that where it is used.";
   if (left <= 0s) return note({kProblem, subject, holder + "'s has expired", advice});
   const std::string fact = fmt::format("{}'s expires in {}", holder, format_rough_duration(left));
   note(left < kRenewWithin ? Finding{kWarning, subject, fact, advice} : Finding{kOk, subject, fact});
@@ -91,7 +90,7 @@ void Doctor::check_clock() {
 
 void Doctor::check_disk(const NodeConfig& node) {
   const fs::path folder = existing_data_folder(node);
-  struct statfs disk{};
+  struct statfs disk {};
   if (statfs(folder.c_str(), &disk) != 0) throw_errno("cannot examine " + folder.string());
   if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) {
     note({kProblem, "disk", folder.string() + " is in memory, so a power cut empties it",

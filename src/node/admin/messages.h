@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clients/net/rpc.h"
+#include "node/access/expiries.h"
 #include "node/admin/attention.h"
 #include "node/admin/host_register.h"
 #include "node/catalogue/ownership.h"
@@ -21,6 +22,8 @@ struct Inventory {
   std::vector<FailedVolume> failed_volumes;
   std::string doubt_of_revocations;
   std::vector<ListedObject> strays;
+  std::vector<Expiry> expiries;                  // These two are left out for one group.
+  std::optional<Timestamp> webhook_fails_since;  // The time of the oldest event that it has not taken.
 };
 
 struct InventoryRequest {

@@ -81,6 +81,8 @@ struct ClusterReport {
   std::vector<FailedVolume> failed_volumes;
   std::string doubt_of_revocations;
   std::vector<ListedObject> strays;
+  std::vector<Expiry> expiries;
+  std::optional<Timestamp> webhook_fails_since;
   std::vector<EnrolledHost> hosts;                // Only in a survey of all groups.
   std::vector<Symptom> symptoms;                  // Of the cluster and its nodes. Each group has its own.
   std::map<std::string, std::string> unanswered;  // The error, by what was asked about.

@@ -42,6 +42,8 @@ void hide_from(const Identity& who, Inventory& inventory) {
   });
   if (inventory.bucket_trouble) withhold(who, inventory.bucket_trouble->what);
   inventory.doubt_of_revocations.clear();
+  inventory.expiries.clear();
+  inventory.webhook_fails_since.reset();
 }
 
 // A subject does not say whether it is a group or a host, so both are judged as groups.

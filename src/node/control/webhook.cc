@@ -14,9 +14,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view kWebhookKey = "webhook/target";
-constexpr std::string_view kProgressKey = "webhook/progress";
-
 constexpr Duration kLookEvery = 10s;
 constexpr Duration kPeerPatience = 2s;
 constexpr Duration kPostPatience = 10s;
@@ -36,8 +33,6 @@ std::string origin_of(const std::string& url) {
     throw Error(ErrorCode::kUsage, "the webhook's address must be like https://HOST/PATH");
   return parts.str(1) + parts.str(2);
 }
-
-uint64_t sum_of(const Webhook& webhook) { return checksum(encode(webhook)); }
 
 void drop_excess(WebhookProgress& progress) {
   std::vector<WebhookEvent>& waiting = progress.waiting;
@@ -97,9 +92,7 @@ Task<Done> WebhookService::set(Identity caller, SetWebhookRequest request) {
 
 Task<WebhookNews> WebhookService::show() {
   const Webhook webhook = (co_await load<Webhook>(parts_.kv, std::string(kWebhookKey))).value;
-  const WebhookProgress progress =
-      (co_await load<WebhookProgress>(parts_.kv, std::string(kProgressKey))).value;
-  if (progress.of != sum_of(webhook)) co_return WebhookNews{webhook.url};
+  const WebhookProgress progress = co_await load_progress(parts_.kv, webhook);
   co_return WebhookNews{webhook.url, progress.waiting.size(), progress.dropped, progress.delivered,
                         progress.trouble};
 }
@@ -158,7 +151,9 @@ Task<> WebhookService::look() {
   is_sender_ = true;
   news_.notify();
   parts_.cluster.learn(parts_.directory.addresses());
-  const ClusterReport report = co_await survey(parts_.cluster, {});
+  ClusterReport report = co_await survey(parts_.cluster, {});
+  // It could hear of its own failure only once that is over.
+  std::erase_if(report.symptoms, [](const Symptom& each) { return each.cause == Cause::kWebhookFailing; });
   if (std::optional<json> news = note_changes(progress_.told, report)) {
     progress_.waiting.push_back(make_event("attention.changed", *std::move(news)));
     ++progress_.saves;

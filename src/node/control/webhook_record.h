@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/util/time.h"
+#include "clients/etcd/table.h"
 #include "stored/format/cipher.h"
 
 namespace varve::control {
@@ -32,5 +33,25 @@ struct WebhookProgress {
   std::optional<Timestamp> delivered;
   std::string trouble;  // Of the last try, if that failed.
 };
+
+constexpr std::string_view kWebhookKey = "webhook/target";
+constexpr std::string_view kProgressKey = "webhook/progress";
+
+inline uint64_t sum_of(const Webhook& webhook) { return checksum(encode(webhook)); }
+
+// Of that webhook, which has none yet if the stored one is another's.
+inline Task<WebhookProgress> load_progress(Kv& kv, Webhook webhook) {
+  WebhookProgress progress = (co_await load<WebhookProgress>(kv, std::string(kProgressKey))).value;
+  co_return progress.of == sum_of(webhook) ? std::move(progress) : WebhookProgress{};
+}
+
+// The time of the oldest waiting event, if the last try failed.
+inline Task<std::optional<Timestamp>> load_webhook_failure(Kv& kv) {
+  const auto webhook = co_await load<Webhook>(kv, std::string(kWebhookKey));
+  if (!webhook.exists()) co_return std::nullopt;
+  const WebhookProgress progress = co_await load_progress(kv, webhook.value);
+  if (progress.trouble.empty() || progress.waiting.empty()) co_return std::nullopt;
+  co_return progress.waiting.front().time;
+}
 
 }  // namespace varve::control

@@ -128,15 +128,15 @@ Task<> Conference::look_at(size_t member) {
 
 Task<> tell_waiting_members(const EtcdConfig& config, Kv& etcd) {
   Mirror<MemberList> mirror(etcd, MemberList::kKey);
-  TlsNetwork network(config.credentials);
   for (;; co_await sleep_for(kTellEvery)) {
     const MemberList* list = mirror.find("");
     if (list == nullptr || !mirror.is_following()) continue;
     const CompareDisksRequest news{{.list = *list}};
     for (const ListedMember& member : news.disk.list.members) {
       try {
-        if (co_await knock_at(member.endpoint) != PortState::kOpen)
-          co_await RpcClient(network).call(member.peer, news, kPatience);
+        if (co_await knock_at(member.endpoint) == PortState::kOpen) continue;
+        TlsNetwork network(config.credentials);  // They may have been renewed.
+        co_await RpcClient(network).call(member.peer, news, kPatience);
       } catch (const Error& error) {
         spdlog::debug("{}: {}", member.peer, error.what());
       }

@@ -98,11 +98,16 @@ Environment etcd_environment() {
   return needed;
 }
 
+void write_member_certificate(const EtcdConfig& config) {
+  write_private_file(config.data_dir / "tls" / "member.pem",
+                     config.credentials.certificate + config.credentials.key);
+}
+
 Task<CommandLine> prepare_etcd_program(const EtcdConfig& config) {
   const fs::path tls = config.data_dir / "tls";
   fs::create_directories(tls);
   write_private_file(tls / "ca.pem", config.credentials.authority);
-  write_private_file(tls / "member.pem", config.credentials.certificate + config.credentials.key);
+  write_member_certificate(config);
   CommandLine words = {
       "etcd", "--data-dir=" + config.data_dir.string(),
       "--listen-peer-urls=" + url_of(listen_address(config.member)),

@@ -12,6 +12,9 @@ using CommandLine = std::vector<std::string>;
 // etcd takes settings and a proxy from its environment, so it gets almost none of ours.
 Environment etcd_environment();
 
+// etcd reads that file for each handshake, so a running member takes up a renewed certificate.
+void write_member_certificate(const EtcdConfig& config);
+
 // All but the name, the addresses for clients, and how to join. Writes the files that it names. Throws if the
 // installed etcd does not take these flags.
 Task<CommandLine> prepare_etcd_program(const EtcdConfig& config);

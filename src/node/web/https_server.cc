@@ -75,7 +75,7 @@ struct HttpsServer::Listening {
 };
 
 struct HttpsServer::Client : std::enable_shared_from_this<Client> {
-  explicit Client(asio::ssl::context& tls) : stream(EventLoop::current().context(), tls) {}
+  Client(tcp::socket socket, asio::ssl::context& tls) : stream(std::move(socket), tls) {}
 
   Task<> shake_hands() {
     return perform(shared_from_this(),
@@ -121,10 +121,8 @@ struct HttpsServer::Client : std::enable_shared_from_this<Client> {
 
 HttpsServer::HttpsServer(const WebConfig& config, Handler handler)
     : handler_(std::move(handler)), listening_(std::make_unique<Listening>()) {
+  use_certificate(config.certificate);
   try {
-    SSL_CTX_set_min_proto_version(listening_->tls.native_handle(), TLS1_2_VERSION);
-    listening_->tls.use_certificate_chain(asio::buffer(config.certificate.certificate));
-    listening_->tls.use_private_key(asio::buffer(config.certificate.key), asio::ssl::context::pem);
     listening_->acceptor = listen_on_tcp(config.listen);
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::kFailed, "cannot serve HTTPS on {}: {}", config.listen, error.code().message());
@@ -134,12 +132,24 @@ HttpsServer::HttpsServer(const WebConfig& config, Handler handler)
 
 HttpsServer::~HttpsServer() = default;
 
+// Each open connection keeps its own reference to the context that it began with.
+void HttpsServer::use_certificate(const KeyPair& pair) {
+  try {
+    asio::ssl::context tls(asio::ssl::context::tls_server);
+    SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+    tls.use_certificate_chain(asio::buffer(pair.certificate));
+    tls.use_private_key(asio::buffer(pair.key), asio::ssl::context::pem);
+    listening_->tls = std::move(tls);
+  } catch (const boost::system::system_error& error) {
+    throw Error(ErrorCode::kFailed, "cannot serve HTTPS with that certificate: {}", error.code().message());
+  }
+}
+
 Task<> HttpsServer::accept_one() {
   Semaphore::Permit place = co_await places_.acquire();
-  const auto client = std::make_shared<Client>(listening_->tls);
-  co_await perform(client,
-                   [&](auto done) { listening_->acceptor.async_accept(client->stream.next_layer(), done); });
-  tasks_.spawn(converse(client, std::move(place)));
+  const auto socket = std::make_shared<tcp::socket>(EventLoop::current().context());
+  co_await perform(socket, [&](auto done) { listening_->acceptor.async_accept(*socket, done); });
+  tasks_.spawn(converse(std::make_shared<Client>(std::move(*socket), listening_->tls), std::move(place)));
 }
 
 Task<> HttpsServer::converse(std::shared_ptr<Client> client, Semaphore::Permit /*place*/) {

@@ -41,6 +41,9 @@ class HttpsServer {
   HttpsServer(const WebConfig& config, Handler handler);
   ~HttpsServer();
 
+  // For the connections from now on. If it throws, it changes nothing.
+  void use_certificate(const KeyPair& pair);
+
  private:
   struct Listening;
   struct Client;

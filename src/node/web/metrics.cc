@@ -83,9 +83,13 @@ void add_attention(Page& page, const ClusterReport& cluster) {
   }
 }
 
-void add_certificates(Page& page, const std::vector<Credential>& credentials) {
-  for (const auto& [holder, expires] : certificate_expiries(credentials)) {
-    page.about({{"name", holder.first}, {"role", std::string(role_name(holder.second))}});
+void add_certificates(Page& page, const ClusterReport& cluster, const std::vector<Credential>& credentials) {
+  std::vector<Expiry> expiries = cluster.expiries;
+  std::erase_if(expiries, [](const Expiry& each) { return each.role == "node"; });
+  for (const auto& [holder, expires] : certificate_expiries(credentials))
+    expiries.push_back({std::string(role_name(holder.second)), holder.first, expires});
+  for (const auto& [role, holder, expires] : expiries) {
+    page.about({{"name", holder}, {"role", role}});
     page.add("certificate_expiry_timestamp_seconds",
              "When the certificate that the holder runs on expires, or else its newest.",
              expires.time_since_epoch());
@@ -116,7 +120,7 @@ std::string format_metrics(const ClusterReport& cluster, const std::vector<Crede
   for (const NodeReport& node : cluster.nodes) add_node(page, node);
   for (const GroupReport& group : cluster.groups) add_group(page, group, cluster);
   add_attention(page, cluster);
-  add_certificates(page, credentials);
+  add_certificates(page, cluster, credentials);
   return page.text();
 }
 

@@ -85,7 +85,7 @@ class WiredNode : public Node {
             {kv_, *directory_, credentials_, audit_, parts.signer, [this] { return logs_->cluster_time(); }},
             server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
-        admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),
+        admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket, credentials_}, server_),
         upgrade_(kv_, parts.self.release, server_),
         control_({name_,
                   kv_,
@@ -116,6 +116,8 @@ class WiredNode : public Node {
   ClusterClient& cluster() override { return cluster_; }
   Link& link() override { return link_; }
   Timestamp cluster_time() const override { return logs_->cluster_time(); }
+
+  void sign_with(TlsCredentials signer) override { invitations_.sign_with(std::move(signer)); }
 
   ~WiredNode() override { server_.stop(); }
 

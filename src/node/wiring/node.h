@@ -49,6 +49,8 @@ class Node {
   virtual Link& link() = 0;
   virtual Timestamp cluster_time() const = 0;
 
+  virtual void sign_with(TlsCredentials signer) = 0;  // In place of that of its parts.
+
   // Returns if an administrator removes it from the cluster.
   virtual Task<> wait_until_removed() = 0;
 };
