@@ -159,7 +159,7 @@ Task<> Source::unpin() {
   if (pin_ == PinId{}) co_return;
   tasks_.cancel();
   try {
-    co_await cluster_->call_any(ReleasePinRequest{std::exchange(pin_, {})}, 2s);
+    co_await cluster_->call_any(ReleasePinRequest{std::exchange(pin_, {})}, lacks_pin_ ? 100ms : 2s);
   } catch (const Error& error) {
     spdlog::debug("the pin on {} is left to expire: {}", group_, error.what());
   }

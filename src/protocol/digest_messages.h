@@ -71,6 +71,15 @@ struct DigestVolumeRequest {
   bool is_in_cells = false;      // No sum covers more than one cell.
 };
 
+// Says that the pass still has its caller, who may rest for minutes between two steps. One that has not been
+// spoken of for five such periods gives way when the node needs its room.
+constexpr Duration kKeepPassEvery = 2s;
+struct KeepPassRequest {
+  static constexpr std::string_view kMethod = "history.keep_pass";
+  using Reply = Done;
+  uint64_t pass = 0;
+};
+
 struct VolumeAtPoint {
   Position position;
   Timestamp time;  // Zero if the point was a position.

@@ -91,6 +91,7 @@ struct SimKv::Server {
   Revision compacted;
   uint64_t roll_backs = 0;
   uint64_t reads = 0;
+  uint64_t bytes_got = 0;
   uint64_t commits = 0;
   Signal changed;
   Scope in_flight;
@@ -143,6 +144,7 @@ class SimKv::Client : public Kv {
     co_await server->begin_read(machine_);
     std::optional<KvEntry> entry;
     if (server->state.entries.contains(key)) entry = server->state.entries.at(key);
+    if (entry) server->bytes_got += entry->value.size();
     co_await server->travel(machine_);
     co_return entry;
   }
@@ -204,6 +206,7 @@ void SimKv::cut(const std::string& machine) { server_->cuts.insert(machine); }
 void SimKv::heal() { server_->cuts.clear(); }
 const SimKv::Snapshot& SimKv::snapshot() const { return server_->state; }
 uint64_t SimKv::reads() const { return server_->reads; }
+uint64_t SimKv::bytes_got() const { return server_->bytes_got; }
 uint64_t SimKv::commits() const { return server_->commits; }
 
 void SimKv::lead_to(SimKv& other) {

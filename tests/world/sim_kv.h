@@ -47,6 +47,7 @@ class SimKv {
   void lead_to(SimKv& other);
 
   uint64_t reads() const;
+  uint64_t bytes_got() const;  // Of the values that get() has given.
   uint64_t commits() const;
 
  private:

@@ -116,7 +116,17 @@ class Check {
 Task<std::optional<uint64_t>> read_digests(ClusterClient& cluster, DigestVolumeRequest request,
                                            std::function<Task<>(const Digests&)> use) {
   request.pass = runtime().random();
-  for (Address node;;) {
+  Address node;
+  Scope keeping;
+  keeping.spawn([&]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kKeepPassEvery);
+      if (node.empty()) continue;
+      co_await deliver(cluster.rpc().call(node, KeepPassRequest{request.pass}, kKeepPassEvery),
+                       Promise<Done>());
+    }
+  });
+  while (true) {
     const Digests reply = co_await cluster.call_same(node, request, kPatience, Lane::kBulk);
     if (reply.state == Digests::State::kUnknown) co_return std::nullopt;
     if (reply.state == Digests::State::kStalled) throw Error(ErrorCode::kUnavailable, "{}", reply.trouble);

@@ -278,6 +278,7 @@ void add_hosts(Table& table) {
   table.rule<UnpinOriginRequest>([](const Caller& caller, UnpinOriginRequest& request) {
     caller.needs({kClone, kProtect}, request.origin.group);
   });
+  table.open<KeepPassRequest>();  // Only its caller knows a pass's id.
   table.rule<DigestVolumeRequest>([](const Caller& caller, DigestVolumeRequest& request) {
     caller.needs(request.origin ? AnyOf{kClone, kProtect} : AnyOf{kProtect}, request.group);
   });

@@ -1,11 +1,11 @@
 #include "node/catalogue/catalogue_service.h"
 
+#include "clients/etcd/patience.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
 namespace {
 
-constexpr Duration kEtcdPatience = 2s;
 constexpr size_t kMaxTimelinesInPin = 16;
 
 Task<Done> renew_pin(Kv& kv, PinId id) {
@@ -93,7 +93,8 @@ Task<std::optional<Catalogue>> CatalogueService::get_committed(GroupInfo group, 
   // A group's holds are in one value, so those that are made at once would each undo the others' work.
   Semaphore::Permit turn;
   if (point) turn = co_await holding_.try_emplace(group.name, 1).first->second.acquire();
-  const auto patience = [&] { return std::max(asked, answered_at_) + kEtcdPatience - now(); };
+  const Duration limit = patience_with_etcd(owner_);
+  const auto patience = [&] { return std::max(asked, answered_at_) + limit - now(); };
   while (patience() > 0s) {
     try {
       auto catalogue = co_await with_timeout(patience(), "asking etcd", try_to_get(group, pin, point));

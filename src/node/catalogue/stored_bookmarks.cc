@@ -109,17 +109,20 @@ void erase_bookmarks(GroupId group, KvTransaction& transaction) {
     transaction.changes.push_back({key, std::nullopt});
 }
 
-Task<Versioned<CatalogueRecord>> load_record(Kv& kv, std::string group) {
+Task<Versioned<CatalogueRecord>> load_record(Kv& kv, std::string group, BookmarkBase known) {
   while (true) {
     auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
     Catalogue& catalogue = record.value.catalogue;
     std::optional<BookmarkChanges>& changes = record.value.bookmarks;
     if (catalogue.deleted) changes.reset();
     if (!changes) co_return record;
-    auto base =
-        co_await load_base(kv, catalogue.group.id, changes->base, catalogue_key(group), record.revision);
-    if (!base) continue;
-    catalogue.bookmarks = with_changes(*changes, std::move(base->bookmarks));
+    if (known.id != changes->base) {
+      auto base =
+          co_await load_base(kv, catalogue.group.id, changes->base, catalogue_key(group), record.revision);
+      if (!base) continue;
+      known = *std::move(base);
+    }
+    catalogue.bookmarks = with_changes(*changes, std::move(known.bookmarks));
     co_return record;
   }
 }

@@ -37,7 +37,7 @@ Task<> save_bookmarks(Kv& kv, GroupInfo group, const StoredBookmarks& stored, Bo
 void erase_bookmarks(GroupId group, KvTransaction& transaction);
 
 // With all its bookmarks in the catalogue, as it is published. A plain load() may lack them.
-Task<Versioned<CatalogueRecord>> load_record(Kv& kv, std::string group);
+Task<Versioned<CatalogueRecord>> load_record(Kv& kv, std::string group, BookmarkBase known = {});
 
 // Leaves out the bookmarks that its changes give.
 Bytes encode_record(CatalogueRecord record);

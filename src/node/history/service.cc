@@ -14,8 +14,8 @@ constexpr size_t kMostPasses = 24;
 constexpr uint64_t kGatheredByAll = 384 * kMiB;
 constexpr Duration kPassLifetime = 20s;
 constexpr ptrdiff_t kMostDigestPasses = 32;
-constexpr Duration kDigestPassLifetime =
-    5min;  // Its host reads a step's bytes, and may rest, between two calls.
+constexpr Duration kDigestPassIsLeft = 5 * kKeepPassEvery;
+constexpr Duration kDigestPassLifetime = 5min;  // While no other needs its room.
 
 // The `check` under which background comparisons share their readers.
 constexpr uint64_t kComparing = 1;
@@ -66,6 +66,11 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
                                    });
   server.handle<FindPointRequest>({Role::kHost}, std::bind_front(&HistoryService::find_point, this));
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
+  server.handle<KeepPassRequest>({Role::kHost}, [this](Identity, KeepPassRequest request) -> Task<Done> {
+    if (const auto known = digesting_.find(request.pass); known != digesting_.end())
+      known->second.used = now();
+    co_return Done{};
+  });
   server.handle<PinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::pin_origin, this));
   server.handle<UnpinOriginRequest>({Role::kHost}, std::bind_front(&HistoryService::unpin_origin, this));
   server.handle<AwaitCommitRequest>({Role::kHost}, std::bind_front(&HistoryService::await_commit, this));
@@ -154,7 +159,16 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
     const bool is_second = std::ranges::any_of(digesting_, [&](const auto& entry) {
       return is_running(entry) && entry.second.group == log.group.id && entry.second.volume == request.volume;
     });
-    if (std::ranges::count_if(digesting_, is_running) >= (is_second ? 2 : 1) * kMostDigestPasses) {
+    const auto is_full = [&] {
+      return std::ranges::count_if(digesting_, is_running) >= (is_second ? 2 : 1) * kMostDigestPasses;
+    };
+    if (is_full()) {
+      // A pass that is working on a step has a caller who waits for it.
+      std::erase_if(digesting_, [&](const auto& entry) {
+        return entry.second.pass.use_count() == 1 && now() - entry.second.used > kDigestPassIsLeft;
+      });
+    }
+    if (is_full()) {
       co_await sleep_for(1s);
       co_return Digests{.state = Digests::State::kNotYet};
     }
@@ -170,6 +184,7 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
   if (!digesting.pass) co_return digesting.last;
   try {
     Digests reply = co_await digesting.pass->answer(request.step);
+    if (digesting_.contains(request.pass)) digesting_.at(request.pass).used = now();
     if (reply.state == Digests::State::kLast)
       digesting_[request.pass] = {digesting.group, digesting.volume, nullptr, now(),
                                   reply,           digesting.session};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/names.h"
+#include "clients/etcd/patience.h"
 #include "node/log/balancer.h"
 #include "node/log/choose_nodes.h"
 #include "node/log/each_log.h"
@@ -21,7 +22,6 @@ namespace {
 
 constexpr Duration kTidyInterval = 5s;
 constexpr Duration kEndLogTimeout = 2s;
-constexpr Duration kNotePatience = 2s;  // It outlasts an election in etcd.
 constexpr Duration kStorePatience = 4s;
 constexpr Duration kFailingStorePatience = 500ms;
 constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way.
@@ -389,9 +389,10 @@ class RunningLogService : public LogService {
     co_return true;
   }
 
-  static Task<bool> try_to_note(Leader& leader, Timestamp time) {
+  Task<bool> try_to_note(Leader& leader, Timestamp time) const {
     try {
-      co_await with_timeout(kNotePatience, "asking etcd", leader.note_in_etcd(time));
+      co_await with_timeout(patience_with_etcd(context_.directory.nodes()), "asking etcd",
+                            leader.note_in_etcd(time));
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
       co_return false;

@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kDeletionsRemembered = 32;
 constexpr size_t kHoldsDroppedAtOnce = 100;
+constexpr size_t kBasesRemembered = 64;  // Up to 300 KiB each.
 
 // Splitters that may go on alone vouch twice a second, and all reconnect within ten after a restart.
 constexpr Duration kSettlePatience = 12s;
@@ -86,6 +87,18 @@ std::vector<Timestamp> pinned_times(const BookmarkList& list) {
   return times;
 }
 
+// A base never changes under its id, so only the few changes since are read each time.
+Task<StoredBookmarks> Bookmarks::load_list(GroupId group) {
+  const auto is_its = [&](const auto& entry) { return entry.first == group; };
+  const auto known = std::ranges::find_if(bases_, is_its);
+  BookmarkBase base = known == bases_.end() ? BookmarkBase{} : known->second;
+  StoredBookmarks stored = co_await load_bookmarks(kv_, group, std::move(base));
+  bases_.remove_if(is_its);
+  if (stored.base.id != 0) bases_.emplace_front(group, stored.base);
+  if (bases_.size() > kBasesRemembered) bases_.pop_back();
+  co_return stored;
+}
+
 Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
                          std::function<void(BookmarkList&, const Retention&)> change,
                          std::function<Task<>()> before_saving, Warrant warrant) {
@@ -104,7 +117,7 @@ Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
       }
       transaction.expect.emplace_back(catalogue_key(group.name), record.revision);
     }
-    const StoredBookmarks stored = co_await load_bookmarks(kv_, group.id);
+    const StoredBookmarks stored = co_await load_list(group.id);
     BookmarkList list = stored.value;
     change(list, kept);
     if (list.bookmarks == stored.value.bookmarks && list.held == stored.value.held) co_return;
@@ -208,7 +221,7 @@ Task<> Bookmarks::remove(GroupInfo group, DeleteBookmarkRequest request) {
 
 Task<> Bookmarks::drop_dead_holds(GroupInfo group) {
   while (true) {
-    const StoredBookmarks stored = co_await load_bookmarks(kv_, group.id);
+    const StoredBookmarks stored = co_await load_list(group.id);
     BookmarkList list = stored.value;
     // A reader may make its pin again at any moment, and would take its hold for sound.
     KvTransaction transaction;
@@ -264,7 +277,7 @@ Task<> Bookmarks::merge_gaps(GroupLog& log) {
 }
 
 Task<std::vector<Bookmark>> Bookmarks::list(GroupId group) {
-  co_return (co_await load_bookmarks(kv_, group)).value.bookmarks;
+  co_return (co_await load_list(group)).value.bookmarks;
 }
 
 }  // namespace varve

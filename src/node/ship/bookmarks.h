@@ -42,6 +42,8 @@ class Bookmarks {
   Task<> merge_gaps(GroupLog& log);
 
  private:
+  Task<StoredBookmarks> load_list(GroupId group);
+
   // Applies `change` to the newest list. It is also given what the committed catalogue retains, if
   // `needs_retention`, and then takes effect only if no thinning came between.
   Task<> update(GroupInfo group, bool needs_retention,
@@ -52,6 +54,7 @@ class Bookmarks {
   Bucket bucket_;
   std::multiset<GroupId> being_made_;  // Such a bookmark is in no list yet.
   uint64_t made_ = 0;
+  std::list<std::pair<GroupId, BookmarkBase>> bases_;  // Of the lists that were read last, the latest first.
 };
 
 std::vector<Timestamp> pinned_times(const BookmarkList& list);

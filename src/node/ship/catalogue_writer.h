@@ -59,6 +59,7 @@ class CatalogueWriter {
   // returns, it is the committed one.
   const std::optional<Catalogue>& published() const { return published_; }
   size_t published_size() const { return published_size_; }
+  const BookmarkBase& bookmark_base() const { return bookmark_base_; }  // The last that it has read.
 
   // The revision of the bookmarks in published(), if this writer put them there.
   Revision published_bookmarks() const { return published_bookmarks_; }

@@ -121,7 +121,8 @@ Task<ShipStatus> GroupShipper::status() {
 }
 
 Task<> GroupShipper::wait_until_name_is_free(std::string name) {
-  const CatalogueRecord record = (co_await load_record(shared_.catalogue.kv, log_->group().name)).value;
+  const CatalogueRecord record =
+      (co_await load_record(shared_.catalogue.kv, log_->group().name, catalogue_.bookmark_base())).value;
   // The store has the committed catalogue, or else has the one before and will get that one.
   const auto& published = catalogue_.published();
   const bool may_be_behind = !published || published->sequence < record.catalogue.sequence;
@@ -137,7 +138,8 @@ Task<> GroupShipper::wait_until_name_is_free(std::string name) {
 
 Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Duration patience) {
   const Instant deadline = now() + patience;
-  const Revision bookmarks = (co_await load_bookmarks(shared_.catalogue.kv, log_->group().id)).revision;
+  const Revision bookmarks =
+      (co_await load_bookmarks(shared_.catalogue.kv, log_->group().id, catalogue_.bookmark_base())).revision;
   const Timestamp began = co_await log_->tick();
   const Timestamp wanted = until.value_or(began);
   bool hurried = false;

@@ -135,6 +135,26 @@ TEST(WithoutEtcd, AShippedMomentIsExactAndALaterOneIsOnceEtcdOrEveryHostHasSpoke
   });
 }
 
+TEST(WithoutEtcd, NoStepOfARestoreWaitsOutTheOutageAgain) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    estate.etcd.faults().down = true;
+    co_await host.scribble(3);
+    const Timestamp time = co_await Estate::moment();
+    co_await sleep_for(10s);
+    const Instant began = now();
+    TestReader reader(estate);
+    co_await use_pinned(reader.source, [&](Source& source) -> Task<> {
+      co_await source.hold(co_await resolve_point(source, time));
+      const auto moment = co_await Moment::open(source, {time});
+      EXPECT_TRUE(co_await read_whole(*moment) == host.primary->content());
+    });
+    EXPECT_LT(to_seconds(now() - began), 4);
+  });
+}
+
 TEST(WithoutEtcd, AMomentAfterARestartThatIsNotShippedIsRestored) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);

@@ -122,6 +122,22 @@ TEST(Bookmarks, ALongListIsNotWrittenToEtcdAgainByEachCommitOrBookmark) {
   });
 }
 
+TEST(Bookmarks, ALongListIsNotReadFromEtcdAgainByEachBookmark) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    constexpr size_t kMany = 1000;
+    constexpr size_t kMore = 100;
+    co_await site.create("g");
+    co_await make_bookmarks(site, 0, kMany);
+    const size_t whole =
+        encode(co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size();
+    co_await site.ship("g");
+    const uint64_t before = site.kv.bytes_got();
+    co_await make_bookmarks(site, kMany, kMany + kMore);
+    fmt::print("FIGURE {} {}\n", site.kv.bytes_got() - before, whole);
+    EXPECT_LT(site.kv.bytes_got() - before, kMore * whole / 3);
+  });
+}
+
 // The list moves on by several bases while the record keeps its own, from which another node must publish.
 TEST(Bookmarks, ACatalogueThatIsPublishedLateHasTheBookmarksOfItsCommit) {
   Gate gate;
