@@ -14,7 +14,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
-| Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
+| Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [certificates-ends](certificates-ends.md), [reading-bookmarks](reading-bookmarks.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md), [added-volumes-etcd-and-signatures](testers/added-volumes-etcd-and-signatures.md), [rights-and-jobs](testers/rights-and-jobs.md) |
 | Rare cases and constants, by page of the manual | [clients](details/clients.md), [design-bypass](details/design-bypass.md), [design-clients](details/design-clients.md), [design-collection](details/design-collection.md), [design-folds](details/design-folds.md), [design-history](details/design-history.md), [design-locks](details/design-locks.md), [design-log](details/design-log.md), [design-nbd](details/design-nbd.md), [design-origins](details/design-origins.md), [design-placement](details/design-placement.md), [design-reduction](details/design-reduction.md), [design-shipping](details/design-shipping.md), [design-splitter](details/design-splitter.md), [design-standby](details/design-standby.md), [design-strays](details/design-strays.md), [design-time](details/design-time.md), [design-upgrade](details/design-upgrade.md), [disaster](details/disaster.md), [failures](details/failures.md), [first-write](details/first-write.md), [hosts-edge-cases](details/hosts-edge-cases.md), [hosts](details/hosts.md), [last-good-moment](details/last-good-moment.md), [mirror](details/mirror.md), [object-lock](details/object-lock.md), [operate](details/operate.md), [overload](details/overload.md), [plans](details/plans.md), [primaries](details/primaries.md), [recover-edge-cases](details/recover-edge-cases.md), [recover](details/recover.md), [rescue](details/rescue.md), [retention](details/retention.md), [security](details/security.md), [standby](details/standby.md), [upgrade](details/upgrade.md), [upkeep](details/upkeep.md), [vms](details/vms.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
@@ -478,7 +478,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [adopt-can-fence-a-live-site](bugs/adopt-can-fence-a-live-site.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
-| [dead-fills-passes-block-a-node](bugs/dead-fills-passes-block-a-node.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [dead-fills-passes-block-a-node](bugs/dead-fills-passes-block-a-node.md) | Fixed |
 | [mirror-once-takes-minutes-after-faults](bugs/mirror-once-takes-minutes-after-faults.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [dead-host-holds-a-newcomers-latest](bugs/dead-host-holds-a-newcomers-latest.md) | [Fixed but for a limit](../docs/limits.md) |
 | [failover-in-a-rollback-waits-for-the-check](bugs/failover-in-a-rollback-waits-for-the-check.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -667,7 +667,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [wide-group-cannot-be-adopted](bugs/wide-group-cannot-be-adopted.md) | Fixed |
 | [wrong-release-of-etcd-costs-a-disk](bugs/wrong-release-of-etcd-costs-a-disk.md) | Fixed |
 | [proxy-that-ends-long-uploads-stops-shipping](bugs/proxy-that-ends-long-uploads-stops-shipping.md) | Fixed |
-| [etcd-certificates-expire-without-a-warning](bugs/etcd-certificates-expire-without-a-warning.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [etcd-certificates-expire-without-a-warning](bugs/etcd-certificates-expire-without-a-warning.md) | Fixed |
 | [bucket-that-demands-an-encryption-header](bugs/bucket-that-demands-an-encryption-header.md) | Fixed |
 | [store-with-only-first-listings-is-never-collected](bugs/store-with-only-first-listings-is-never-collected.md) | Fixed |
 | [mirror-proof-downloads-a-frame-for-each-page](bugs/mirror-proof-downloads-a-frame-for-each-page.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
@@ -675,7 +675,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [watch-outlives-its-members-quorum](bugs/watch-outlives-its-members-quorum.md) | Fixed |
 | [comparison-begins-again-on-another-node](bugs/comparison-begins-again-on-another-node.md) | Fixed |
 | [guest-gets-errors-just-after-its-start](bugs/guest-gets-errors-just-after-its-start.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
-| [restore-without-etcd-takes-seconds](bugs/restore-without-etcd-takes-seconds.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [restore-without-etcd-takes-seconds](bugs/restore-without-etcd-takes-seconds.md) | Fixed |
 
 ## The rest
 
@@ -816,7 +816,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [paused-host-costs-its-pause](bugs/paused-host-costs-its-pause.md) | [Open](../docs/known-issues.md#the-rest) |
 | [as-of-in-an-unlocked-mirror-is-called-damaged](bugs/as-of-in-an-unlocked-mirror-is-called-damaged.md) | [Open](../docs/known-issues.md#the-rest) |
 | [added-fill-says-too-little](bugs/added-fill-says-too-little.md) | [Open](../docs/known-issues.md#the-rest) |
-| [failing-webhook-needs-no-attention](bugs/failing-webhook-needs-no-attention.md) | [Open](../docs/known-issues.md#the-rest) |
+| [failing-webhook-needs-no-attention](bugs/failing-webhook-needs-no-attention.md) | Fixed |
 | [release-puts-a-guest-on-a-half-filled-disk](bugs/release-puts-a-guest-on-a-half-filled-disk.md) | [Open](../docs/known-issues.md#lost-data) |
 | [vm-commands-delete-an-overlay-that-has-writes](bugs/vm-commands-delete-an-overlay-that-has-writes.md) | [Open](../docs/known-issues.md#lost-data) |
 | [half-released-guest-has-exact-points](bugs/half-released-guest-has-exact-points.md) | [Open](../docs/known-issues.md#wrong-answers) |

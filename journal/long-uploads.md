@@ -31,7 +31,12 @@ An upload in parts carries the same digests and signature as a plain one, and Mi
 
 ## Result
 
-RESULT_PROXY
+The tester's case passed, in 156 s, but with no upload cut, so it shows nothing: on a busy machine its first batches were small. So it now has 60 MB and a limit of 12 s. One run each:
+
+| | Sent | Cut | Shipped |
+| --- | --- | --- | --- |
+| Before | 148 MB | 12 | Nothing of the first pack, after 161 s |
+| After | 72 MB | 1 | All, after 78 s |
 
 In the simulated link of `UploadWindow.*`, three nodes' uploads are each cut once, and the rest takes under 5% more than the link needs.
 

@@ -25,8 +25,8 @@ That is the price: after an hour's refusal, a node with 166 groups can take 40 s
 
 ## Stray denials
 
-A denial to keys that have worked is tried three more times, within 350 ms, unless that kind is refused already. A restore that is denied even so keeps what it has, since new keys let it go on.
+A read that is denied to keys that have worked is tried three more times, within 350 ms, unless that kind is refused already. At first every request was, but two tests showed that a denial is the real answer to deleting a locked version, or shortening its lock. A restore that is denied even so keeps what it has, since new keys let it go on.
 
 ## Result
 
-RESULT_KEYS
+One run of the tester's case, on a busy machine: 60 requests a second, which is the three nodes' budget, and under one line of log. The longer pause was not measured by itself.

@@ -110,9 +110,9 @@ TEST_F(S3QuirksTest, AStrayDenialIsTriedAgainButNotALastingOne) {
         {answer(200, "x"), error(403, "AccessDenied"), answer(200, "y"), error(403, "InvalidAccessKeyId")});
     co_await store.get("k", kData);
     EXPECT_EQ((co_await store.get("k", kData)).value().text(), "y");
-    EXPECT_EQ(co_await failure_of(store.put("k", {}, kData)), ErrorCode::kDenied);
+    EXPECT_EQ(co_await failure_of(store.list("")), ErrorCode::kDenied);
     const size_t before = requests().size();
-    EXPECT_EQ(co_await failure_of(store.put("k", {}, kData)), ErrorCode::kDenied);
+    EXPECT_EQ(co_await failure_of(store.list("")), ErrorCode::kDenied);
     EXPECT_EQ(requests().size(), before + 1);
   });
 }

@@ -1,5 +1,10 @@
 """Roles, enrolment, renewal, revocation and the audit log."""
 
+import socket
+import ssl
+import tomllib
+from pathlib import Path
+
 import nbd
 import pytest
 
@@ -146,25 +151,54 @@ def test_a_renewal_ends_no_warning_until_it_is_in_service(lab):
     assert listed()["certificate_expires"] > expires
 
 
-def test_a_nodes_renewal_counts_from_its_restart(lab):
-    def warns():
-        return "node2's expires in" in lab.varve("doctor", expect=None).stdout
+def certificate_at(lab, port):
+    """The one that the process shows to a new connection."""
+    tls = lab.data_dir("etcd1") / "tls"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(tls / "member.pem")
+    with context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=60)) as connection:
+        return connection.getpeercert(binary_form=True)
 
-    def renew(*arguments):
-        as_founder(lab, "credentials", "renew", lab.process("node2")["config"], *arguments)
 
-    def restart():
-        lab.kill("node2")
-        lab.start("node2")
+def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_restart(lab):
+    processes = {name: lab.process(name) for name in ("node2", "etcd2")}
+    configs = {name: Path(process["config"]) for name, process in processes.items()}
 
-    renew("--valid", "1d")
-    restart()
-    wait_until(warns, "the warning")
-    renew()
-    assert warns()
-    restart()
-    wait_until(lambda: not warns(), "the warning to end")
+    def warnings():
+        found = [each for each in lab.json("status")["attention"] if each["cause"] == "certificate-expiring"]
+        return {subject.split("/")[0] for each in found for subject in each["subjects"]}
+
+    def renewed_copy(name, *arguments):
+        copy = lab.dir / f"renewed-{name}.toml"
+        copy.write_text(configs[name].read_text())
+        as_founder(lab, "credentials", "renew", copy, *arguments)
+        return copy
+
+    for name, config in configs.items():
+        renewed_copy(name, "--valid", "1d").replace(config)
+    wait_until(lambda: warnings() == {"node2", "etcd"}, "both warnings")
+    copies = {name: renewed_copy(name) for name in configs}
+    assert "node2's expires in" in lab.varve("doctor", expect=None).stdout
+    wait_until(lambda: warnings() == {"node2", "etcd"}, "the warnings to stay")
+
+    short = [each["id"] for each in lab.json("credentials", "list") if each["name"] == "node2"][0]
+    for name, copy in copies.items():
+        copy.replace(configs[name])
+    wait_until(lambda: not warnings(), "the warnings to end")
+    for name, section, port in (("node2", "tls", 1), ("etcd2", "etcd", 0)):
+        pem = tomllib.loads(configs[name].read_text())[section]["certificate"]
+        assert certificate_at(lab, processes[name]["ports"][port]) == ssl.PEM_cert_to_DER_cert(pem)
+
+    # That also shuts the old certificate for etcd out, and closes every connection to it.
+    revoked = lab.data_dir("etcd2") / "tls/revoked.crl"
+    before = revoked.read_bytes()
+    lab.varve("credentials", "revoke", short, "--yes")
+    wait_until(lambda: revoked.read_bytes() != before, "etcd to refuse the old one")
     wait_until(lambda: lab.varve("doctor", expect=None).returncode == 0, "a healthy cluster")
+    assert {name: lab.process(name)["pid"] for name in processes} == {
+        name: process["pid"] for name, process in processes.items()
+    }
 
 
 def test_a_node_and_an_etcd_member_run_on_renewed_certificates(lab):

@@ -1,5 +1,6 @@
 """The NBD server, against the protocol's own rules and real clients."""
 
+import contextlib
 import json
 import os
 import random
@@ -255,11 +256,11 @@ def test_an_address_that_is_unsafe_or_malformed(shared_lab, host, listen):
     shared_lab.varve(*protect_at(shared_lab, "g/c", listen), config=shared_lab.host_config, expect=2)
 
 
-def issue(folder, name):
+def issue(folder, name, days=365):
     signing = ("-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-addext", "basicConstraints=CA:FALSE")
     run(
         *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
-        *("-subj", f"/CN={name}", "-keyout", f"{name}-key.pem", "-out", f"{name}-cert.pem"),
+        *("-days", days, "-subj", f"/CN={name}", "-keyout", f"{name}-key.pem", "-out", f"{name}-cert.pem"),
         *(() if name == "ca" else (*signing, "-addext", "subjectAltName=IP:127.0.0.1")),
         cwd=folder,
     )
@@ -314,6 +315,34 @@ def test_tls_refuses_a_revoked_client_and_silent_ones_keep_nobody_out(shared_lab
             assert client.pread(3, 0) == bytes(3)
     (ours / "ca-crl.pem").write_text("not a list")
     assert "ca-crl.pem" in run(VARVE, *command, env=env, expect=2).stderr
+
+
+def test_tls_reports_its_certificates_end_and_takes_up_a_new_one(shared_lab, folder):
+    shared_lab.create_group("renewal")
+    ours = make_certificates(folder / "ours")
+    issue(ours, "server", days=1)
+    port = free_port()
+    command = protect_at(shared_lab, "renewal/v", f"127.0.0.1:{port}", "--tls-certificates", ours)
+    env = shared_lab.env_with(shared_lab.host_config)
+
+    def over_tls():
+        return connect(f"nbds://127.0.0.1:{port}/renewal/v", set_tls_certificates=str(ours))
+
+    def over_tls_if_admitted():
+        with contextlib.suppress(nbd.Error):
+            return over_tls()
+
+    def warns():
+        return "server-cert.pem" in json.dumps(shared_lab.json("status")["attention"])
+
+    with NbdServer(VARVE, *command, address=port, volumes=[], log=folder / "host.log", env=env):
+        first = over_tls()
+        wait_until(warns, "the warning")
+        for name in ("ca", "client", "server"):
+            issue(ours, name)
+        wait_until(lambda: not warns(), "the warning to end")
+        for client in (first, wait_until(over_tls_if_admitted, "the new authority to count")):
+            assert client.pread(3, 0) == bytes(3)
 
 
 def test_tls_refuses_the_clients_of_a_revoked_authority(shared_lab, folder):

@@ -45,6 +45,8 @@ NEED_NOT_OPEN = {
     "jobs/running/ID",  # The same record as in jobs/ended.
     "webhook/target",  # It would send the nodes to the captured lab's receiver. scripts/layouts guards both.
     "webhook/progress",
+    "expiries/etcd/ADDRESS",  # These two are hints, which their writers put right within seconds.
+    "expiries/web/NODE",
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 

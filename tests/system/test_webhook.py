@@ -54,6 +54,9 @@ def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
 
         return wait_until(find, f"{cause} to be {change}", timeout=180)
 
+    def is_called_failing():
+        return "webhook-failing" in {each["cause"] for each in lab.json("status")["attention"]}
+
     assert "no webhook" in lab.varve("webhook", "test", expect=1).stderr
     lab.varve("webhook", "set", "file:///nothing", expect=2)
     lab.varve("webhook", "set", url, config=lab.host_config, expect=1)
@@ -66,12 +69,15 @@ def test_changes_outlast_a_failing_receiver_the_sender_and_etcd(lab, receiver):
     host.stop()
     refused = hear("raised", "splitter-stopped", 503)
     wait_until(lambda: "503" in lab.json("webhook", "show")["trouble"], "the trouble to show")
+    wait_until(is_called_failing, "status to say so")
     lab.kill("node1")
     receiver.status = 204
     assert hear("raised", "splitter-stopped") == refused
     host.start()
     assert told().index(refused) < told().index(hear("raised", "node-down"))
     hear("resolved", "splitter-stopped")
+    wait_until(lambda: not is_called_failing(), "that warning to end")
+    assert "webhook-failing" not in {cause for _, cause, _ in told()}
     said = lab.varve("audit").stdout
     assert (
         "set-webhook" in said and "sesame" not in said and secret not in lab.varve("webhook", "show").stdout

@@ -344,9 +344,9 @@ Task<> S3Store::Session::call(S3Call call) {
     } catch (const Error& error) {
       failure = error;
     }
-    // Stores deny a request now and then to keys that work.
-    const bool may_be_stray = failure->code() == ErrorCode::kDenied && has_met_bucket_ &&
-                              !refusals_.has(kind) && failures < kRepeatsOfADenial;
+    // Stores deny a request now and then to keys that work. To a change, a denial is often the real answer.
+    const bool may_be_stray = failure->code() == ErrorCode::kDenied && call.method == "GET" &&
+                              has_met_bucket_ && !refusals_.has(kind) && failures < kRepeatsOfADenial;
     const bool may_pass = failure->code() == ErrorCode::kUnavailable;
     if (call.deadline && problem_in(response.body).code == "RequestTimeTooSkewed") throw Error(*failure);
     if (!deadline) deadline = now() + options_.patience;

@@ -30,7 +30,7 @@ std::string unix_path(const ServerOptions& options) {
 Local::endpoint resolve_unix(const std::string& path) {
   if (path.size() >= sizeof(sockaddr_un::sun_path))
     throw Error(ErrorCode::kUsage, "the socket's path {:?} is longer than 107 bytes", path);
-  struct stat found {};
+  struct stat found{};
   if (::lstat(path.c_str(), &found) != 0) return {path};
   if (!S_ISSOCK(found.st_mode)) throw Error(ErrorCode::kExists, "{} exists, and is not a socket", path);
   boost::system::error_code error;
@@ -64,7 +64,7 @@ Tcp::endpoint resolve_safely(const ServerOptions& options) {
 }
 
 std::string place_of_file(const std::string& path) {
-  struct stat found {};
+  struct stat found{};
   return ::lstat(path.c_str(), &found) == 0 ? fmt::format("file {} {}", found.st_dev, found.st_ino) : "";
 }
 

@@ -90,7 +90,7 @@ void Doctor::check_clock() {
 
 void Doctor::check_disk(const NodeConfig& node) {
   const fs::path folder = existing_data_folder(node);
-  struct statfs disk {};
+  struct statfs disk{};
   if (statfs(folder.c_str(), &disk) != 0) throw_errno("cannot examine " + folder.string());
   if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) {
     note({kProblem, "disk", folder.string() + " is in memory, so a power cut empties it",

@@ -75,7 +75,7 @@ class Leaders {
   // Each node is asked once, if that takes fewer calls. The groups that are left, as in a failover, are
   // looked for one by one.
   template <class Request, class Answer>
-  Task<> ask(Groups groups, Answer GroupReport::*answer, Duration patience) {
+  Task<> ask(Groups groups, Answer GroupReport::* answer, Duration patience) {
     if (groups.size() > nodes_.size()) co_await ask_nodes<Request>(groups, answer);
     const std::vector<Groups::value_type> left(groups.begin(), groups.end());
     const auto ask_one = [&](GroupReport& group) -> Task<> {
@@ -89,7 +89,7 @@ class Leaders {
  private:
   // Takes those that answer out of `groups`. Once none is left, no silent node is waited for.
   template <class Request, class Answer>
-  Task<> ask_nodes(Groups& groups, Answer GroupReport::*answer) {
+  Task<> ask_nodes(Groups& groups, Answer GroupReport::* answer) {
     const Promise<> all_answered;
     const auto ask_one = [&](const NodeInfo& node) -> Task<> {
       auto replies = co_await cluster_.rpc().call({node.address, node.name}, ForEachLog<Request>{},

@@ -159,16 +159,8 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
     const bool is_second = std::ranges::any_of(digesting_, [&](const auto& entry) {
       return is_running(entry) && entry.second.group == log.group.id && entry.second.volume == request.volume;
     });
-    const auto is_full = [&] {
-      return std::ranges::count_if(digesting_, is_running) >= (is_second ? 2 : 1) * kMostDigestPasses;
-    };
-    if (is_full()) {
-      // A pass that is working on a step has a caller who waits for it.
-      std::erase_if(digesting_, [&](const auto& entry) {
-        return entry.second.pass.use_count() == 1 && now() - entry.second.used > kDigestPassIsLeft;
-      });
-    }
-    if (is_full()) {
+    if (std::ranges::count_if(digesting_, is_running) >= (is_second ? 2 : 1) * kMostDigestPasses) {
+      drop_left_passes();
       co_await sleep_for(1s);
       co_return Digests{.state = Digests::State::kNotYet};
     }
@@ -185,6 +177,7 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
   try {
     Digests reply = co_await digesting.pass->answer(request.step);
     if (digesting_.contains(request.pass)) digesting_.at(request.pass).used = now();
+    if (reply.state == Digests::State::kNotYet) drop_left_passes();
     if (reply.state == Digests::State::kLast)
       digesting_[request.pass] = {digesting.group, digesting.volume, nullptr, now(),
                                   reply,           digesting.session};
@@ -195,6 +188,14 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
     if (error.code() != ErrorCode::kUnavailable) throw;
     co_return Digests{.state = Digests::State::kStalled, .trouble = error.what()};
   }
+}
+
+// For when another has to wait: they hold places, and memory for replies that nobody will take. One that is
+// answering has a caller.
+void HistoryService::drop_left_passes() {
+  std::erase_if(digesting_, [](const auto& entry) {
+    return entry.second.pass.use_count() == 1 && now() - entry.second.used > kDigestPassIsLeft;
+  });
 }
 
 Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest request) {

@@ -74,6 +74,7 @@ class HistoryService {
   std::shared_ptr<VolumeReader> reader_for(const LogStatus& log, const ReadVolumeRequest& request);
   std::shared_ptr<GroupReader> group_reader_for(const GroupInfo& group, uint64_t check);
   std::shared_ptr<Archive> archive_for(uint64_t check);
+  void drop_left_passes();
   Task<> drop_idle_passes();
 
   Bucket bucket_;

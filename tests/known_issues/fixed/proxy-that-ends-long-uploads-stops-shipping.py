@@ -1,9 +1,9 @@
-"""The store is behind a reverse proxy that gives a request's body 60 s, as Traefik does by default, and the
-site's uplink is 8 Mbit/s. A node that has not measured the link yet sends about 100 MB at once, in packs of
-up to 64 MiB. All are cut off, and are sent again together and whole, for ever: the uplink is full, and the
-group never ships. The packs of 1 to 2 MB that it makes later would pass.
+"""The store is behind a reverse proxy that gives a request's body 12 s, and the site's uplink is 8 Mbit/s. A
+node that has not measured the link yet sends packs that take longer. They are cut off, and are sent again
+whole, for ever: the uplink is full, and the group never ships. Traefik's default of 60 s does the same, but
+only if the first batches are large.
 
-Right: after such failures it sends less at once, or in parts, and the 150 MB ship in little over the 150 s
+Right: after such failures it sends less at once, or in parts, and the 60 MB ship in little over the 60 s
 that the link needs. CONTROL=1 has the same link, and no limit.
 """
 
@@ -21,7 +21,7 @@ import urllib.parse
 
 from case_lab import BIN, Lab, main, say
 
-RATE, LIMIT = 1_000_000, 1e9 if os.environ.get("CONTROL") else 60
+RATE, LIMIT = 1_000_000, 1e9 if os.environ.get("CONTROL") else 12
 LINK, FREE_AT, SENT, CUT = threading.Lock(), [0], [0], []
 
 
@@ -91,13 +91,13 @@ def scenario():
     ]  # With the default cache.
     with lab:
         lab.varve("group", "create", "g")
-        lab.protect("h", f"g/v={lab.primary('v', os.urandom(150_000_000))}")
+        lab.protect("h", f"g/v={lab.primary('v', os.urandom(60_000_000))}")
         began = time.time()
         while (
             code := lab.varve(
                 "wait", "g", "--protected", "--shipped", "--timeout", "30s", check=False
             ).returncode
-        ) and time.time() < began + 400:
+        ) and time.time() < began + 170:
             report = json.loads(lab.varve("status", "--json", check=False).stdout)
             say(
                 f"{SENT[0] / 1e6:.0f} MB sent, {len(CUT)} uploads cut;",

@@ -133,7 +133,6 @@ TEST(Bookmarks, ALongListIsNotReadFromEtcdAgainByEachBookmark) {
     co_await site.ship("g");
     const uint64_t before = site.kv.bytes_got();
     co_await make_bookmarks(site, kMany, kMany + kMore);
-    fmt::print("FIGURE {} {}\n", site.kv.bytes_got() - before, whole);
     EXPECT_LT(site.kv.bytes_got() - before, kMore * whole / 3);
   });
 }
