@@ -2,8 +2,8 @@
 #include "base/runtime/scope.h"
 #include "clients/s3/object_refused.h"
 #include "clients/scripted_store.h"
+#include "clients/servers.h"
 #include "history/patient_store.h"
-#include "world/failure.h"
 
 namespace varve::scripted {
 namespace {

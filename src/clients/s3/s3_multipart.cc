@@ -162,8 +162,8 @@ Task<> S3Store::put_once(std::string key, Bytes content) {
   const std::string full_key = session_->prefix() + key;
   const std::string id = (co_await begin_upload(full_key)).value_or("");
   if (id.empty()) throw_unfit_store();
-  const bool is_complete =
-      co_await finish_upload(full_key, id, std::vector(1, Chain(1, std::move(content))), Urgency::kMetadata);
+  const std::vector<Chain> parts = {{std::move(content)}};
+  const bool is_complete = co_await finish_upload(full_key, id, parts, Urgency::kMetadata);
   if (!is_complete && !co_await get(key, Urgency::kMetadata))
     throw Error(ErrorCode::kUnavailable, "the store has forgotten the upload of {}", key);
 }

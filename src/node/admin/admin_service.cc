@@ -9,7 +9,6 @@
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/catalogue/stray_list.h"
 #include "node/collect/burial.h"
-#include "node/control/webhook_record.h"
 #include "node/history/origins.h"
 #include "protocol/origin_messages.h"
 
@@ -110,7 +109,7 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     if (only_group.empty()) {
       inventory.doubt_of_revocations = co_await load_doubt_of_revocations(parts_.kv);
       inventory.expiries = co_await load_expiries(parts_.kv, parts_.directory, parts_.credentials);
-      inventory.webhook_fails_since = co_await control::load_webhook_failure(parts_.kv);
+      inventory.webhook_fails_since = co_await parts_.load_webhook_failure();
     }
     inventory.failed_volumes = co_await load_failed_volumes(parts_.kv);
     if (!only_group.empty())

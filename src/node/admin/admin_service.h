@@ -20,6 +20,7 @@ class AdminService {
     CatalogueService& catalogues;
     Bucket bucket;
     CredentialList& credentials;
+    std::function<Task<std::optional<Timestamp>>()> load_webhook_failure;
   };
 
   AdminService(Parts parts, RpcServer& server);

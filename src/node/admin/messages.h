@@ -2,8 +2,8 @@
 #pragma once
 
 #include "clients/net/rpc.h"
-#include "node/access/expiries.h"
 #include "node/admin/attention.h"
+#include "node/admin/expiries.h"
 #include "node/admin/host_register.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/messages.h"

@@ -1,4 +1,4 @@
-#include "node/access/expiries.h"
+#include "node/admin/expiries.h"
 
 #include "config/pki.h"
 #include "node/access/credential_list.h"
