@@ -11,7 +11,7 @@ from pathlib import Path
 ORDER = """
     base/util base/runtime base/io
     clients/net clients/s3 clients/etcd
-    stored/format stored/fold stored/pack stored/timeline stored/catalogue
+    stored/format stored/fold stored/text stored/pack stored/timeline stored/catalogue
     config protocol history history/standby
     host/nbd host/device host/splitter host/vm host/service
     node/access node/journal node/catalogue node/log node/link node/index node/reduce node/history node/ship

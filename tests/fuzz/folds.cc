@@ -2,7 +2,6 @@
 #include "fuzz/target.h"
 #include "node/reduce/block_search.h"
 #include "node/reduce/deflate_search.h"
-#include "stored/pack/sorted_text.h"
 #include "unit/reduce/encoders.h"
 
 namespace varve::fuzz {
@@ -82,19 +81,6 @@ const Registration kRefold("fold_hints",
                                 }
                               }
                               return examples;
-                            }});
-
-// The input is taken both for a text and for a stored one.
-const Registration kSorted("sorted_text",
-                           {[](const Bytes& input) {
-                              if (input.empty()) return;
-                              invariant(expand_sorted(compress_sorted(input), input.size()) == input,
-                                        "a sorted text comes back");
-                              expand_sorted(input, 64 * kKiB);
-                            },
-                            [] {
-                              return std::vector{Bytes(rows(2000, 1)), compress_sorted(rows(2000, 2)),
-                                                 compress_sorted(Content(5000))};
                             }});
 
 }  // namespace

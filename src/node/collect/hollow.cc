@@ -7,6 +7,7 @@
 #include "node/catalogue/continuity.h"
 #include "node/collect/mark.h"
 #include "node/collect/trace.h"
+#include "stored/pack/column.h"
 #include "stored/pack/unsent_pack.h"
 
 namespace varve {
@@ -195,8 +196,8 @@ Bytes HollowPack::hollow_frame(size_t index, const Cells& wanted) const {
     const StripHead head = open_head(key_, entry, fetched.at(0));
     old = head.open_some(needed_strips(entry, head, wanted), fetched);
   }
-  const Bytes stored =
-      flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel));
+  const int level = old.is_text ? kSortingLevel : kCompressionLevel;
+  const Bytes stored = flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), level));
   return is_whole && stored.size() >= entry.stored.length ? fetched.at(0) : stored;
 }
 

@@ -70,6 +70,12 @@ bool Uplink::has_room(uint64_t under_way) const {
          static_cast<double>(under_way) <= link_rate_ * (kUnderWaySecondsAlone + to_seconds(lead_time()));
 }
 
+// A node that is held back waits behind the others' packs, even with none of its own.
+Duration Uplink::busy_for(uint64_t pack_bytes) const {
+  const double seconds = static_cast<double>(pack_bytes) / std::max(link_rate_, 1.0);
+  return from_seconds(std::max(seconds, is_held_back() ? kUnderWaySecondsAlone : 0));
+}
+
 uint64_t Uplink::batch_bytes(uint64_t most) const {
   const double pack_bytes =
       grant_ && is_held_back()

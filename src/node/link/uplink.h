@@ -30,6 +30,9 @@ class Uplink {
   // Whether another batch may begin beside so many pack bytes that are being reduced or uploaded.
   bool has_room(uint64_t under_way) const;
 
+  // How long the link will be busy, with so many bytes of this node's packs to send.
+  Duration busy_for(uint64_t pack_bytes) const;
+
   // If not, a batch may hold only small groups that someone waits for.
   bool may_ship_backlogs() const { return !grant_ || grant_->granted; }
 

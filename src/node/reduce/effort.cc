@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::array<int, kHighestEffort> kLevels{-5, 1, 4, 6, 16};
 
+static_assert(kLevels[kHighestEffort - 2] < kSortingLevel && kSortingLevel <= kLevels.back(),
+              "the highest effort sorts all text, and the others what the dial chooses");
+
 int level_of(int effort) { return kLevels.at(effort - kLowestEffort); }
 
 // Up to the thrifty effort, a CPU second saves 5 MB or more. The step to the usual one saves 1 or 2.
@@ -31,27 +34,29 @@ constexpr double kCoresToSpare = 0.35;
 constexpr double kLeastUnfoldingCores = 0.25;
 constexpr double kUnfoldingStep = 1.25;
 
-// Shares of the cores.
-constexpr double kMostForSorting = 0.5;
-constexpr double kSortingStep = 0.125;
-constexpr double kSortedInSecond = 10e6;  // By one core.
-constexpr double kLongestSaving = 3;      // In seconds.
+// With less than this waiting for it, the uplink has idle moments.
+constexpr Duration kUplinkReserve = 1s;
 
-// A database's pages gain little by sorting, and are read one by one. They have more bytes that are not text.
+constexpr size_t kLeastToSort = 256 * kKiB;
+constexpr double kLeastSecondsForSortedByte = 30e-9;
+
+// A sort is followed by reading it back, and holds up other work meanwhile.
+constexpr double kSortingMargin = 2;
+
+// A slow sort counts for half after so long, so that sorting is tried again.
+constexpr Duration kHalfLife = 15s;
+
+// A database's pages gain little as text, and are read one by one. They have more bytes that are not text.
 constexpr double kLeastShareOfText = 0.9;
-constexpr size_t kLeastToSort = 64 * kKiB;
+constexpr size_t kLeastText = 64 * kKiB;
 constexpr size_t kTextSamples = 512;
 
-bool is_plain_text(ByteView literals) {
-  if (literals.size() < kLeastToSort) return false;
-  const size_t stride = (literals.size() / kTextSamples) | 1;
-  double balance = 0;
-  for (size_t at = 0; at < literals.size(); at += stride) {
-    const uint8_t byte = literals[at];
-    const bool is_text = (byte >= ' ' && byte <= '~') || (byte >= '\t' && byte <= '\r');
-    balance += (is_text ? 1 : 0) - kLeastShareOfText;
-  }
-  return balance >= 0;
+// Whether the first byte is ASCII text, or belongs to a longer character of UTF-8.
+bool begins_as_text(ByteView bytes) {
+  const auto goes_on = [](uint8_t byte) { return byte >> 6 == 2; };
+  const uint8_t first = bytes[0];
+  if (first < 0x80) return (first >= ' ' && first <= '~') || (first >= '\t' && first <= '\r');
+  return goes_on(first) || (first >= 0xc2 && first <= 0xf4 && goes_on(bytes[1]));
 }
 
 constexpr size_t kSamples = 4;
@@ -70,19 +75,29 @@ bool repays_work(ByteView literals) {
 
 }  // namespace
 
+bool is_plain_text(ByteView literals) {
+  if (literals.size() < kLeastText) return false;
+  const size_t stride = (literals.size() / kTextSamples) | 1;
+  double balance = 0;
+  for (size_t at = 0; at + 1 < literals.size(); at += stride)
+    balance += (begins_as_text(literals.subspan(at)) ? 1 : 0) - kLeastShareOfText;
+  return balance >= 0;
+}
+
 EffortDial::EffortDial(std::optional<int> fixed, size_t cores)
     : is_fixed_(fixed.has_value()),
       effort_(fixed.value_or(kUsualEffort)),
       cores_(static_cast<double>(cores)),
-      unfolding_cores_(cores_),
-      sortable_bytes_(0, 0) {
+      unfolding_cores_(cores_) {
   if (effort_ < kLowestEffort || effort_ > kHighestEffort) {
     throw Error(ErrorCode::kUsage, "the effort must be {} to {}, not {}", kLowestEffort, kHighestEffort,
                 effort_);
   }
 }
 
-void EffortDial::follow(const Load& load) {
+void EffortDial::follow(Load load) {
+  // Sorting keeps the uplink's queue short. It saves least for its time, so nothing else is given up for it.
+  load.uplink_is_full |= std::exchange(has_sorted_for_uplink_, false);
   const bool queues = load.batches > kQueueing;
   is_pressed_ = queues && !load.uplink_is_full && (load.is_behind || load.cores_full > kCoresToSpare);
   has_cpu_to_spare_ = load.uplink_is_full && load.cores_full <= kShortOfCores;
@@ -92,20 +107,15 @@ void EffortDial::follow(const Load& load) {
   } else {
     spend_more(load);
   }
-  has_sorted_ = false;
   if (!is_pressed_) {
     effort_ = std::max(effort_, std::min(effort_ + 1, kThriftyEffort));
     unfolding_cores_ = std::min(unfolding_cores_ * kUnfoldingStep, cores_);
   }
-  // These save under 1 MB for a CPU second, and sorting also slows every read.
-  if (!load.uplink_is_full || load.lag < kBacklog) {
-    effort_ = std::min(effort_, kUsualEffort);
-    sorting_cores_ = 0;
-  }
+  // The highest saves under 1 MB for a CPU second.
+  if (!load.uplink_is_full || load.lag < kBacklog) effort_ = std::min(effort_, kUsualEffort);
 }
 
 void EffortDial::spend_less(const Load& load) {
-  if (has_sorted_) return;  // It stops sorting first.
   if (effort_ > kThriftyEffort) {
     --effort_;
   } else if (load.is_behind && load.cores_full > kShortOfCores) {
@@ -121,7 +131,6 @@ void EffortDial::spend_less(const Load& load) {
 void EffortDial::spend_more(const Load& load) {
   if (!load.uplink_is_full && load.cores_full > kCoresToSpare && load.batches > 1) return;
   if (effort_ == kThriftyEffort || (effort_ == kUsualEffort && load.batches < kMostlyIdle)) ++effort_;
-  sorting_cores_ = std::min(sorting_cores_ + (kSortingStep * cores_), kMostForSorting * cores_);
 }
 
 bool EffortDial::refines(bool is_much_unfolded) const {
@@ -133,14 +142,23 @@ std::optional<double> EffortDial::cores_for_unfolding() const {
   return unfolding_cores_;
 }
 
-bool EffortDial::sorts(ByteView literals, Instant moment) {
-  if (is_fixed_) return effort_ == kHighestEffort && is_plain_text(literals);
-  if (sorting_cores_ == 0 || effort_ < kUsualEffort || !is_plain_text(literals)) return false;
-  const double rate = sorting_cores_ * kSortedInSecond;
-  sortable_bytes_.set_limits(rate, rate * kLongestSaving);
-  if (sortable_bytes_.refill(moment) <= 0) return false;
-  sortable_bytes_.take(static_cast<double>(literals.size()));
-  return has_sorted_ = true;
+double EffortDial::seconds_to_sort(size_t size, Instant moment) const {
+  const int64_t halvings = std::clamp<int64_t>((moment - sorted_at_) / kHalfLife, 0, 32);
+  const double lately = seconds_for_sorted_byte_ / static_cast<double>(uint64_t{1} << halvings);
+  return std::max(lately, kLeastSecondsForSortedByte) * static_cast<double>(size);
+}
+
+bool EffortDial::sorts(size_t size, Duration queue, Duration leisure, Instant moment) {
+  if (is_fixed_ || effort_ < kThriftyEffort || size < kLeastToSort) return false;
+  const Duration needed = from_seconds(kSortingMargin * seconds_to_sort(size, moment));
+  if (needed <= queue - kUplinkReserve) return has_sorted_for_uplink_ = true;
+  return needed <= leisure && !is_pressed_;
+}
+
+void EffortDial::sorted(size_t size, Duration elapsed, Instant moment) {
+  const double before = seconds_to_sort(1, moment);
+  seconds_for_sorted_byte_ = before + (((to_seconds(elapsed) / static_cast<double>(size)) - before) / 4);
+  sorted_at_ = moment;
 }
 
 int LevelChooser::level_for(int effort, ByteView literals) {

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/util/time.h"
-#include "base/util/token_bucket.h"
 #include "stored/pack/frame.h"
 
 namespace varve {
@@ -20,7 +19,7 @@ class EffortDial {
  public:
   EffortDial(std::optional<int> fixed, size_t cores);
 
-  void follow(const Load& load);
+  void follow(Load load);
 
   int effort() const { return effort_; }
 
@@ -41,24 +40,31 @@ class EffortDial {
   // Nothing for no limit.
   std::optional<double> cores_for_unfolding() const;
 
-  // Whether a frame with these literals may be sorted. If so, that is taken from the time that there is for
-  // it.
-  bool sorts(ByteView literals, Instant moment);
+  // Whether to sort a text of `size` bytes now. `queue` is how long the uplink will take for the packs that
+  // wait for it, and `leisure` how long the text could be held up even with none.
+  bool sorts(size_t size, Duration queue, Duration leisure, Instant moment);
+
+  // With its wait for a core.
+  void sorted(size_t size, Duration elapsed, Instant moment);
 
  private:
   void spend_less(const Load& load);
   void spend_more(const Load& load);
+  double seconds_to_sort(size_t size, Instant moment) const;
 
   bool is_fixed_;
   int effort_;
   double cores_;
   double unfolding_cores_;
-  double sorting_cores_ = 0;
   bool is_pressed_ = false;
   bool has_cpu_to_spare_ = false;
-  bool has_sorted_ = false;  // Since the last load.
-  TokenBucket sortable_bytes_;
+  bool has_sorted_for_uplink_ = false;  // Since the last load.
+  double seconds_for_sorted_byte_ = 0;
+  Instant sorted_at_;
 };
+
+// Whether there is enough of it for the codec for text, by a sample.
+bool is_plain_text(ByteView literals);
 
 // Chooses the zstd level of each frame: a fast one unless a sample of its literals repays more work. While
 // the samples agree, few frames are sampled. Any thread may use it.

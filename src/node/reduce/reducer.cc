@@ -12,6 +12,7 @@
 #include "node/reduce/load_meter.h"
 #include "node/reduce/peer_caches.h"
 #include "node/reduce/unfolder.h"
+#include "stored/pack/column.h"
 #include "stored/pack/unsent_pack.h"
 
 namespace varve {
@@ -29,6 +30,9 @@ constexpr size_t kMostToForget = 4096;
 constexpr uint64_t kMostViews = 3;
 constexpr int kMostUnfolded = 4;  // Batches.
 constexpr size_t kMostTextInBatch = 384 * kMiB;
+
+// How much later a pack may be finished for being smaller, on a node that keeps up.
+constexpr Duration kLeisure = 1s;
 
 constexpr size_t kLeastLane = 4 * kMiB;
 constexpr size_t kSlicesInJob = 256;
@@ -368,21 +372,29 @@ class Reducer::Pipeline {
       for (const OwnPiece& piece : built.frame.pieces) named += piece.length;
     }
     const uint64_t kept = named < frames.back().content.end() ? named : 0;
+    const Instant at_leisure_until = now() + (options_.is_behind() ? Duration() : kLeisure);
     co_await parallel_for(frames.size(), options_.cores, [&](size_t i) -> Task<> {
       const auto turn = co_await sealing_.acquire();
       const int effort = dial_.effort();
-      literals += frames[i].frame.literals.size();
-      const bool sorts = now() >= plain_until_ && dial_.sorts(frames[i].frame.literals, now());
+      const Instant began = now();
+      const size_t size = frames[i].frame.literals.size();
+      literals += size;
+      const bool is_text = began >= plain_until_ && is_plain_text(frames[i].frame.literals);
+      const Duration leisure = unread_.size() == 1 ? at_leisure_until - began : Duration();
+      bool sorts = is_text && dial_.sorts(size, options_.uplink_queue(), leisure, began);
       co_await offload(Pool::kCompute, [&] {
         BuiltFrame built = std::move(frames[i]);
         const PackRange content = built.content;
         Frame& frame = built.frame;
-        const int level = levels_.level_for(effort, frame.literals);
-        frame.is_text = sorts && level > LevelChooser::kFastLevel;
+        int level = levels_.level_for(effort, frame.literals);
+        frame.is_text = is_text && level > LevelChooser::kFastLevel;
+        sorts = sorts && frame.is_text;
+        if (sorts) level = std::max(level, kSortingLevel);
         sealed[i] = {content, std::move(built.bases), seal_frame(bucket_.key, content, frame, level)};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
         sealed[i].sums = std::move(built.sums);
       });
+      if (sorts) dial_.sorted(size, now() - began, now());
     });
     pack.content = co_await offload(Pool::kCompute, [&] { return assemble_pack(bucket_.key, sealed, kept); });
     if (literals >= kSmallestFrame) {

@@ -84,6 +84,9 @@ struct ReducerOptions {
   // What the effort follows. See load_meter.h.
   std::function<bool()> uplink_is_full = [] { return false; };
   std::function<bool()> is_behind = [] { return false; };
+
+  // How long the uplink will take for the packs that wait for it.
+  std::function<Duration()> uplink_queue = [] { return Duration(); };
 };
 
 class Reducer {
@@ -110,7 +113,8 @@ class Reducer {
   // committed, for a damaged one, and for each condemned one before its sweep may go on.
   void forget(PackId pack);
 
-  // After a mistake. For a while, writes are stored as they came: without copies, folds or sorting.
+  // After a mistake. For a while, writes are stored as they came: without copies, folds or the codec for
+  // text.
   void store_plainly();
 
  private:

@@ -148,7 +148,7 @@ Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32
   Frame frame{.literals = *literals,
               .literals_owner = literals,
               .folds = get_folds(folds, length),
-              .is_text = stored.literals.codec == Codec::kSorted};
+              .is_text = stored.literals.codec == Codec::kSorted || stored.literals.codec == Codec::kText};
   uint32_t folded_until = 0;
   const size_t source_count = Step::kFirstBase + base_lengths.size();
   RecentCopies recent(source_count);

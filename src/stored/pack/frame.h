@@ -100,7 +100,7 @@ struct Frame {
 
   std::vector<Fold> folds;
 
-  bool is_text = false;  // Its literals were sorted when it was stored, or may be.
+  bool is_text = false;  // Its literals were stored with a codec for text, or are to be.
 
   uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
   size_t memory() const {

@@ -18,6 +18,9 @@ constexpr size_t kMaxRequests = 448;
 constexpr size_t kMaxOnLink = 128 * kMiB;
 constexpr size_t kEntryOverhead = 256;
 
+// Text that so many reads wait for will be wanted again, and is slower to open than to keep in scratch.
+constexpr size_t kManyWaiting = 3;
+
 constexpr uint64_t kDemandGrowth = 8;
 constexpr size_t kMostFramesCounted = 100'000;
 
@@ -89,27 +92,15 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
   if (entries.size() != 1) throw PackError(range.pack, "a range that must lie in one frame does not");
   const FrameEntry& entry = entries.front();
 
-  auto frame = open_.find({entry.content, pack->version});
-  Semaphore::Permit room;
-  Semaphore::Permit in_use;
+  const FrameVersion which{entry.content, pack->version};
+  std::shared_ptr<const InUse> in_use;
   try {
-    std::optional<Bytes> stored = pack->find(entry.stored);
-    if (!stored) stored = find_kept(*pack, range.pack, entry.stored);
-    if (!frame && !stored) {
-      room = co_await bytes_unopened_.acquire(entry.stored.length);
-      stored = *co_await fetch_stored(*pack, entry);
-    }
-    in_use = co_await frames_in_use_.acquire();
-    if (!frame) {
-      frame = co_await open_.get({entry.content, pack->version}, [&]() -> Task<Frame> {
-        Frame opened =
-            co_await offload(pool_, [&] { return open_frame(bucket_.key, entry, stored.value()); });
-        const bool was_in_demand = is_in_demand(entry.content);
-        if (was_in_demand) demands_[entry.content] = {0, demands_[entry.content].enough * kDemandGrowth};
-        if (scratch_) co_await scratch_->offer(entry, pack->version, *stored, opened, was_in_demand);
-        co_return opened;
-      });
-    }
+    ++waiting_[which];
+    const Defer leave([&] {
+      if (--waiting_[which] == 0) waiting_.erase(which);
+      turns_.erase(which);
+    });
+    in_use = co_await turns_.get(which, [&] { return open_for_use(*pack, entry); });
   } catch (const PackError&) {
     if (tails_.find(range.pack) == pack) tails_.erase(range.pack);
     stored_.erase({range.pack, entry.stored});
@@ -117,8 +108,30 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     if (!may_retry) throw;
     co_return false;
   }
-  co_await use(entry, *frame);
+  co_await use(entry, *in_use->frame);
   co_return true;
+}
+
+Task<FrameSource::InUse> FrameSource::open_for_use(const PackTail& pack, const FrameEntry& entry) {
+  const FrameVersion which{entry.content, pack.version};
+  InUse in_use{.frame = open_.find(which)};
+  std::optional<Bytes> stored = pack.find(entry.stored);
+  if (!stored) stored = find_kept(pack, entry.content.pack, entry.stored);
+  if (!in_use.frame && !stored) {
+    in_use.room = co_await bytes_unopened_.acquire(entry.stored.length);
+    stored = *co_await fetch_stored(pack, entry);
+  }
+  in_use.turn = co_await frames_in_use_.acquire();
+  if (in_use.frame) co_return in_use;
+  in_use.frame = std::make_shared<const Frame>(
+      co_await offload(pool_, [&] { return open_frame(bucket_.key, entry, stored.value()); }));
+  const bool was_in_demand = is_in_demand(entry.content);
+  if (was_in_demand) demands_[entry.content] = {0, demands_[entry.content].enough * kDemandGrowth};
+  const bool is_dear = in_use.frame->is_text && waiting_.at(which) >= kManyWaiting;
+  if (scratch_)
+    co_await scratch_->offer(entry, pack.version, *stored, *in_use.frame, was_in_demand || is_dear);
+  open_.put(which, in_use.frame);
+  co_return in_use;
 }
 
 Task<std::shared_ptr<const Bytes>> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {

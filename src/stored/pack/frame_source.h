@@ -59,11 +59,19 @@ class FrameSource {
     uint64_t enough = 24;
   };
 
+  // A frame that is about to be used, and what that takes of the reader's memory.
+  struct InUse {
+    Semaphore::Permit room;
+    Semaphore::Permit turn;
+    std::shared_ptr<const Frame> frame;
+  };
+
   bool is_in_demand(PackRange frame) const;
   std::optional<Bytes> find_kept(const PackTail& pack, PackId id, Range range) const;
 
   // False if the frame does not open, and `may_retry`.
   Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);
+  Task<InUse> open_for_use(const PackTail& pack, const FrameEntry& entry);
   Task<std::shared_ptr<const Bytes>> fetch_stored(const PackTail& pack, const FrameEntry& entry);
   Task<Bytes> fetch(const PackTail& pack, PackId id, Range range);
 
@@ -75,6 +83,10 @@ class FrameSource {
   // fetched again.
   SharedCache<std::pair<PackId, Range>, Bytes> stored_;
   SharedCache<FrameVersion, Frame> open_;
+  // All who wait for a frame share one turn, or it would have left the cache again before each one's came.
+  // Nothing stays in here.
+  SharedCache<FrameVersion, InUse> turns_{0, [](const InUse&) { return 0; }};
+  std::map<FrameVersion, size_t> waiting_;  // How many.
   SharedCache<FrameVersion, StripHead> heads_;
   SharedCache<PackId, BlockSums> block_sums_;
   std::map<PackRange, Demand> demands_;

@@ -1,10 +1,9 @@
-// A range coder for numbers from 0 to 15, whose odds adapt. It is part of the stored format.
+// A range decoder for numbers from 0 to 15, whose odds adapt. It is part of the stored format.
 #pragma once
 
 #include <array>
 #include <bit>
 #include <boost/endian/conversion.hpp>
-#include <vector>
 
 #include "base/util/bytes.h"
 
@@ -50,39 +49,6 @@ class Odds {
   Lanes high_ = (kHigh + 1) * (kFull / 16);
 };
 
-// Both have code(), so that one model serves both ways.
-class NibbleEncoder {
- public:
-  int code(const Odds::Blend& odds, int number) {
-    const uint64_t unit = range_ >> Odds::kBits;
-    const uint64_t step = unit * odds.start(number);
-    if ((low_ += step) < step) {
-      for (auto word = words_.rbegin(); ++*word == 0;) ++word;
-    }
-    range_ = (unit * odds.end(number)) - step;
-    if (range_ >> 32 == 0) shift();
-    return number;
-  }
-
-  // Big-endian, they are the digits of one number.
-  std::vector<uint32_t> finish() {
-    shift();
-    shift();
-    return std::move(words_);
-  }
-
- private:
-  void shift() {
-    words_.push_back(low_ >> 32);
-    low_ <<= 32;
-    range_ <<= 32;
-  }
-
-  uint64_t low_ = 0;
-  uint64_t range_ = UINT64_MAX;
-  std::vector<uint32_t> words_;
-};
-
 // After the end it reads zeros.
 class NibbleDecoder {
  public:
@@ -91,7 +57,7 @@ class NibbleDecoder {
     shift();
   }
 
-  int code(const Odds::Blend& odds, int /*unknown*/) {
+  int next(const Odds::Blend& odds) {
     const uint64_t unit = range_ >> Odds::kBits;
     const int number = odds.number_at(static_cast<int16_t>(point_ / unit));
     const uint64_t step = unit * odds.start(number);

@@ -1,7 +1,5 @@
 #include "stored/pack/sorted_text.h"
 
-#include <divsufsort.h>
-
 #include <cstring>
 #include <numeric>
 
@@ -11,6 +9,8 @@
 
 namespace varve {
 namespace {
+
+constexpr size_t kMaxSortedText = (16 * kMiB) - 1;
 
 // Undoing the sort waits for memory at each byte, so it goes on in so many parts of the text at once.
 constexpr size_t kParts = 16;
@@ -24,27 +24,20 @@ void require(bool holds) {
 }
 
 // The sorted bytes are runs. Each is named by its byte's rank among those seen last, and by its length.
-template <class Coder>
 class RunModel {
  public:
-  explicit RunModel(Coder& coder) : coder_(coder) { std::iota(recent_.begin(), recent_.end(), 0); }
+  explicit RunModel(NibbleDecoder& coder) : coder_(coder) { std::iota(recent_.begin(), recent_.end(), 0); }
 
-  uint32_t rank_of(uint8_t byte) const {
-    return static_cast<const uint8_t*>(std::memchr(recent_.data(), byte, recent_.size())) - recent_.data();
-  }
-
-  // A decoder ignores the arguments of these two. The first byte counts as rank 0.
-  uint8_t code_byte(uint32_t rank) {
+  // The first byte counts as rank 0.
+  uint8_t next_byte() {
     const uint32_t level = std::min(mean_rank_ >> 5, 31U);
-    int first = nibble(by_level_[level][std::min(last_length_, 3U)], after_byte_[recent_[0]],
-                       std::min<uint32_t>(rank - 1, kEscape));
+    int first = nibble(by_level_[level][std::min(last_length_, 3U)], after_byte_[recent_[0]]);
     if (first == kEscape) {
-      const uint32_t more = static_cast<uint8_t>(rank - 1) - kEscape;
-      const int high = nibble(far_[level], far_by_last_[last_high_], more >> 4);
-      first += (high << 4) + nibble(near_[high][0], near_[high][1 + level], more & 15);
+      const int high = nibble(far_[level], far_by_last_[last_high_]);
+      first += (high << 4) + nibble(near_[high][0], near_[high][1 + level]);
       last_high_ = high;
     }
-    rank = static_cast<uint8_t>(first + 1);
+    const uint32_t rank = static_cast<uint8_t>(first + 1);
     const uint8_t byte = recent_[rank];
     std::memmove(&recent_[1], recent_.data(), rank);
     mean_rank_ += (std::min(rank, 40U) * 8) - (mean_rank_ >> 2);
@@ -52,15 +45,14 @@ class RunModel {
     return recent_[0] = byte;
   }
 
-  uint32_t code_length(uint32_t length) {
+  uint32_t next_length() {
     uint32_t& own = mean_lengths_[recent_[0]];
     uint32_t coded = nibble(by_own_[std::min(own >> 2, 31U)][last_rank_][std::min(mean_rank_ >> 7, 3U)],
-                            by_byte_[recent_[0]], std::min<uint32_t>(length - 1, kEscape));
+                            by_byte_[recent_[0]]);
     if (coded == kEscape) {
       // What is left, in digits of three bits from the lowest. The fourth bit says that more follow.
-      uint32_t left = length - 1 - kEscape;
-      for (int place = 0, digit = 8; digit >= 8 && place < 8; ++place, left >>= 3) {
-        digit = nibble(digits_[place][0], digits_[place][1 + (own >= 32)], (left & 7) | (left >= 8 ? 8 : 0));
+      for (int place = 0, digit = 8; digit >= 8 && place < 8; ++place) {
+        digit = nibble(digits_[place][0], digits_[place][1 + (own >= 32)]);
         coded += (digit & 7) << (3 * place);
       }
     }
@@ -70,8 +62,8 @@ class RunModel {
   }
 
  private:
-  int nibble(Odds& steady, Odds& quick, uint32_t number) {
-    const int coded = coder_.code({steady, quick}, static_cast<int>(number));
+  int nibble(Odds& steady, Odds& quick) {
+    const int coded = coder_.next({steady, quick});
     steady.learn<8>(static_cast<int16_t>(coded));
     quick.learn<6>(static_cast<int16_t>(coded));
     return coded;
@@ -80,7 +72,7 @@ class RunModel {
   template <class Item, size_t kCount>
   using Row = std::array<Item, kCount>;
 
-  Coder& coder_;
+  NibbleDecoder& coder_;
   Row<uint8_t, 256> recent_{};
   Row<uint32_t, 256> mean_lengths_{};
   uint32_t mean_rank_ = 0;
@@ -126,38 +118,6 @@ Bytes unsort(ByteView sorted, std::array<uint32_t, kParts> rows) {
 
 }  // namespace
 
-Bytes compress_sorted(ByteView text) {
-  invariant(!text.empty() && text.size() <= kMaxSortedText, "a text to sort has a fitting size");
-  const auto suffixes = std::make_unique_for_overwrite<saidx_t[]>(text.size());
-  if (divsufsort(text.data(), suffixes.get(), static_cast<saidx_t>(text.size())) != 0) throw std::bad_alloc();
-  const uint32_t each = part_size(text.size());
-  std::array<uint32_t, kParts> rows{};
-  Buffer sorted(text.size());
-  uint8_t* end = sorted.data();
-  *end++ = text.back();
-  for (uint32_t i = 0; i < text.size(); ++i) {
-    const uint32_t start = suffixes[i];
-    if (start % each == 0) rows[start / each] = i + 1;
-    if (start > 0) *end++ = text[start - 1];
-  }
-
-  NibbleEncoder encoder;
-  const auto model = std::make_unique<RunModel<NibbleEncoder>>(encoder);
-  for (uint8_t* run = sorted.data(); run != end;) {
-    const uint8_t byte = model->code_byte(model->rank_of(*run));
-    run += model->code_length(std::find_if(run, end, [&](uint8_t next) { return next != byte; }) - run);
-  }
-
-  VarintWriter head;
-  head.put(text.size());
-  for (const uint32_t row : rows) head.put(row);
-  const std::vector<uint32_t> words = encoder.finish();
-  Buffer stored(head.view().size() + std::span(words).size_bytes());
-  uint8_t* out = copy_bytes(head.view(), stored.data());
-  for (const uint32_t word : words) boost::endian::store_big_u32(std::exchange(out, out + 4), word);
-  return stored.share();
-}
-
 Bytes expand_sorted(ByteView stored, size_t limit) {
   VarintReader head(stored);
   const size_t length = head.get_below(std::min(limit, kMaxSortedText) + 1);
@@ -165,13 +125,13 @@ Bytes expand_sorted(ByteView stored, size_t limit) {
   for (uint32_t& row : rows) row = head.get_below(length + 1);
 
   NibbleDecoder decoder(head.rest());
-  const auto model = std::make_unique<RunModel<NibbleDecoder>>(decoder);
+  const auto model = std::make_unique<RunModel>(decoder);
   constexpr size_t kShortRun = 16;
   Buffer sorted(length + kShortRun);
   uint8_t* out = sorted.data();
   for (size_t at = 0, run = 0; at < length; at += run) {
-    const uint8_t byte = model->code_byte(0);
-    run = model->code_length(0);
+    const uint8_t byte = model->next_byte();
+    run = model->next_length();
     require(run <= length - at);
     std::memset(out + at, byte, kShortRun);
     if (run > kShortRun) std::memset(out + at, byte, run);

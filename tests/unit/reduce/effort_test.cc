@@ -62,34 +62,52 @@ TEST(EffortDial, DoesNotTakeABusyDiskCacheForAFullUplinkOrFullCores) {
   EXPECT_EQ(dial.cores_for_unfolding(), 8);
 }
 
-TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
+constexpr size_t kFrame = 4 * kMiB;
+
+TEST(EffortDial, SortsWhileEnoughWaitsForTheUplinkOrNothingIsInAHurry) {
   EffortDial dial({}, 8);
-  Instant moment;
-  const Content text = encoders::rows(kMiB, 1);
-  const Content binary = noise(kMiB, 1);
-  // Of 100 frames a second. Each that is sorted fills the cores for another hundredth of the time, and
-  // the uplink runs dry once they are always full.
-  const auto sorted_beside = [&](double cores_full, Duration lag = 1min, bool uplink_is_full = true) {
-    int sorted = 0;
-    for (int second = 0; second < 60; ++second, moment += 1s) {
-      int count = 0;
-      EXPECT_FALSE(dial.sorts(binary, moment));
-      for (int frame = 0; frame < 100; ++frame) count += dial.sorts(text, moment) ? 1 : 0;
-      dial.follow({.batches = 2,
-                   .cores_full = cores_full + (count / 100.0),
-                   .uplink_is_full = uplink_is_full && cores_full + (count / 100.0) < 1,
-                   .lag = lag});
-      if (second >= 30) sorted += count;
-    }
-    EXPECT_EQ(dial.effort(), 4);
-    return sorted / 30;
-  };
-  EXPECT_NEAR(sorted_beside(0), 38, 2);
-  EXPECT_NEAR(sorted_beside(0.6), 38, 2);
-  EXPECT_LT(sorted_beside(0.85), 15);
-  EXPECT_NEAR(sorted_beside(0), 38, 2);
-  EXPECT_EQ(sorted_beside(0, 5s), 0);
-  EXPECT_EQ(sorted_beside(0, 1min, false), 0);
+  EXPECT_TRUE(dial.sorts(kFrame, 1500ms, 0s, {}));
+  EXPECT_FALSE(dial.sorts(kFrame, 1100ms, 0s, {}));
+  EXPECT_TRUE(dial.sorts(kFrame, 0s, 1s, {}));
+  EXPECT_FALSE(dial.sorts(kFrame, 0s, 100ms, {}));
+  EXPECT_FALSE(dial.sorts(100 * kKiB, 1min, 1s, {}));
+  EXPECT_FALSE(EffortDial(4, 8).sorts(kFrame, 1min, 1s, {}));
+  settle(dial, kFullCores);
+  EXPECT_FALSE(dial.sorts(kFrame, 1min, 1s, {}));
+}
+
+TEST(EffortDial, StopsSortingOnASlowMachineAndTriesAgainLater) {
+  EffortDial dial({}, 8);
+  const Instant moment = Instant() + 1h;
+  dial.sorted(kFrame, 8s, moment);
+  EXPECT_FALSE(dial.sorts(kFrame, 4s, 1s, moment));
+  EXPECT_TRUE(dial.sorts(kFrame, 10s, 1s, moment));
+  EXPECT_FALSE(dial.sorts(kFrame, 0s, 1s, moment + 30s));
+  EXPECT_TRUE(dial.sorts(kFrame, 0s, 1s, moment + 1min));
+}
+
+TEST(EffortDial, GivesUpSortingBeforeAnythingElse) {
+  EffortDial dial({}, 8);
+  for (int period = 0; period < 30; ++period) {
+    EXPECT_TRUE(dial.sorts(kFrame, 1500ms, 0s, {}));
+    dial.follow(kFullCores);
+  }
+  EXPECT_EQ(dial.effort(), 4);
+  dial.follow(kFullCores);
+  EXPECT_EQ(dial.effort(), 3);
+  EXPECT_FALSE(dial.sorts(kFrame, 0s, 1s, {}));
+}
+
+TEST(PlainText, IsInAnyLanguageButNoPageOfADatabase) {
+  Content text = encoders::rows(kMiB, 1);
+  EXPECT_TRUE(is_plain_text(text));
+  EXPECT_FALSE(is_plain_text(ByteView(text).first(10'000)));
+  EXPECT_FALSE(is_plain_text(noise(kMiB, 1)));
+  for (size_t row = 0; row + 128 < text.size(); row += 128) std::fill_n(&text[row], 24, 0);
+  EXPECT_FALSE(is_plain_text(text));
+  std::string abroad;
+  while (abroad.size() < kMiB) abroad += "Заказ доставлен. 注文は配達されました。\n";
+  EXPECT_TRUE(is_plain_text(as_view(abroad)));
 }
 
 TEST(EffortDial, KeepsAFixedEffortAndRefusesAWrongOne) {

@@ -1,4 +1,6 @@
+#include "base/runtime/scope.h"
 #include "estate.h"
+#include "stored/pack/frame_source.h"
 
 namespace varve {
 namespace {
@@ -182,6 +184,30 @@ void store_as_literals(sim::SimStore& bucket, const Key& key, PackId pack, ByteV
   }
   bucket.objects().erase(pack_key(pack));
   bucket.objects()[pack_key(pack, 1)] = flatten(assemble_pack(key, frames));
+}
+
+// As the rounds of a restore do, when each copies rows from frames that outgrow the memory.
+TEST_F(PackReaderTest, OpensAFrameOnceForAllWhoWaitForIt) {
+  world_.run([&]() -> Task<> {
+    constexpr uint64_t kLength = 100'000;
+    constexpr size_t kFrames = 12;
+    constexpr size_t kReaders = 8;
+    const PackId pack{1, 1};
+    std::vector<uint64_t> ends;
+    while (ends.size() < kFrames) ends.push_back((ends.size() + 1) * kLength);
+    store_as_literals(bucket_, key_, pack, Content(ends.back(), 1), ends);
+    FrameSource frames({*store_, key_}, 4 * kLength, Urgency::kData);
+    co_await frames.tail(pack);
+    std::set<std::shared_ptr<const void>> opened;
+    co_await parallel_for(kReaders * kFrames, kReaders * kFrames, [&](size_t i) {
+      return frames.with_frame({pack, i % kFrames * kLength, kLength},
+                               [&](const FrameEntry&, const Frame& frame) -> Task<> {
+                                 opened.insert(frame.literals_owner);
+                                 co_await sleep_for(1ms);
+                               });
+    });
+    EXPECT_EQ(opened.size(), kFrames);
+  });
 }
 
 TEST_F(PackReaderTest, NeverPairsACachedFrameWithTheDirectoryOfAnotherVersion) {
