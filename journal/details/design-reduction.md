@@ -61,9 +61,8 @@ With `auto`, it gives up first the work that saves fewest bytes for a CPU second
 | Fine anchors | 3, and any with `auto` in a batch of which a sixteenth is unfolded text | |
 | A zstd level above 1 | 3 | For a frame whose sample gains under 2% from it, such as encrypted or compressed data |
 
-New text, such as a log or an export, is a quarter smaller with [a block-sorting codec](../../docs/format/sorted-text.md) than with zstd at level 6. But sorting takes about 100 ns for each byte,
-and reading it back 25 ns. So `auto` sorts only while the uplink is full and lag is over 30 s, from effort 4, and on at most half of the cores. A fixed effort of 5 always sorts. When CPU runs short, it stops sorting before it lowers the effort.
-A frame is tried if nine tenths of its literals are printable, and kept if it beats level 3 by 15%. It is expanded and compared before it is shipped.
+A frame is [text](../../docs/design/reduction.md#text) if it has 64 KiB of literals, of which nine tenths are printable ASCII or UTF-8, and its zstd level would be above 1. Strips go first, where they are cheap.
+It may be sorted from 256 KiB on, if twice the time that sorts have lately taken fits into the uplink's queue less 1 s. On a node with one batch that is not behind, it may instead fit into the first second of sealing its pack. A slow sort counts for half after each 15 s.
 
 ## The index
 

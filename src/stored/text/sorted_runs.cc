@@ -86,7 +86,8 @@ struct Number {
 };
 
 // It may read four bytes at `next`.
-Number get_number(ClassOdds<true>& odds, uint64_t& state, const uint8_t*& next) {
+[[gnu::always_inline]] inline Number get_number(ClassOdds<true>& odds, uint64_t& state,
+                                                const uint8_t*& next) {
   const uint32_t slot = state % kSlots;
   const uint32_t kind = odds.class_at(slot);
   state = ((state >> kSlotBits) * odds.size(kind)) + slot - odds.start(kind);

@@ -56,7 +56,7 @@ TEST_F(StoredCodecs, SoDoesOneThatIsMadeToday) {
   world_.run([&]() -> Task<> {
     Fixture fixture;
     effort_ = kHighestEffort;
-    const auto node = start_node(nullptr);
+    auto node = start_node(nullptr);
     const auto add = [&](std::string codec, Content content, size_t most_stored) -> Task<> {
       const Shipped shipped = co_await ship(*node, {write_at(fixture.files.size() * kGiB, content)});
       EXPECT_LT(shipped.uploaded, most_stored) << codec << " is stored as it came";
@@ -73,6 +73,16 @@ TEST_F(StoredCodecs, SoDoesOneThatIsMadeToday) {
     append(mixed, text);
     const Content file = deflated(kGzip, 6)(mixed);
     co_await add("GzipWithStoredBlocks", file, (70 * kKiB) + (file.size() / 10));
+    // Ids of either case, rare bytes, and long runs.
+    Content odd = rows(70 * kKiB, 2);
+    append(odd, as_view("123E4567-E89B-12D3-A456-426614174000"));
+    append(odd, noise(600, 2));
+    for (int line = 0; line < 700; ++line) append(odd, as_view(fmt::format("{:=^40}\n", line * line)));
+    for (const int effort : {kHighestEffort, kHighestEffort - 1}) {
+      effort_ = effort;
+      node = start_node(nullptr);
+      co_await add(fmt::format("TextAtEffort{}", effort), odd, zstd(6)(odd).size());
+    }
     co_await expect_files_in_store(fixture);
     if (const char* release = std::getenv("VARVE_CAPTURE"))
       std::ofstream(kFolder / release) << Bytes(encode(fixture)).text();

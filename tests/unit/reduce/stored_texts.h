@@ -23,4 +23,16 @@ inline Bytes sorted_squares() {
       "8067d681050b00000000")));
 }
 
+inline std::string squares_and_ids() { return squares() + " 0123abcd4567 89ABCDEF \xff"; }
+
+// With the codec kText, in runs.
+inline Bytes phrased_squares_and_ids() {
+  return Bytes(boost::algorithm::unhex(std::string(
+      "8e08ff0716fe7a7afd6f77fc7274fb6973fa2073f96564f82031f7fefef672fdf56ffcf420fbf3f90af2f7f7f1f4faf0"
+      "f5f3eff620eef6f8edf1f0ecf2f2ebedefeaecece9edee028c01a0019101ffbb5636a01f00001804c08fa40d00005b3f"
+      "dd5627400098c0c20db041eccf1b7e7407fb109041035a848c0120084400b6c818300488c428d30080d126c0b8851d88"
+      "b4b4c8d814323228c2fa12a0313bf99c24662f15a81bc6207bd62e80f6018900942142088b61dc70e8b47583b4633b75"
+      "2c6f65ff12a424148786df5044704660a496b6da4101000b0123abcd456789abcdefff")));
+}
+
 }  // namespace varve::stored_texts

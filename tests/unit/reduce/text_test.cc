@@ -7,6 +7,7 @@
 #include "stored/pack/column.h"
 #include "stored/text/phrases.h"
 #include "stored/text/sorted_runs.h"
+#include "stored_texts.h"
 
 namespace varve {
 namespace {
@@ -50,6 +51,12 @@ TEST(TextCodec, EachStageGivesBackAnyBytes) {
     EXPECT_TRUE(text::unsort_runs(text::sort_into_runs(text), text.size()) == Bytes(text));
     EXPECT_TRUE(text::spell_out(text::find_phrases(text)) == Bytes(text));
   }
+}
+
+// tests/fixtures/codecs/ has longer ones.
+TEST(TextCodec, GivesBackWhatWasOnceStored) {
+  EXPECT_EQ(expand_column({Codec::kText, stored_texts::phrased_squares_and_ids()}, kMiB).text(),
+            stored_texts::squares_and_ids());
 }
 
 TEST(TextCodec, SetsIdsAsideButNeitherNumbersNorWords) {
