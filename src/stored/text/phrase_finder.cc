@@ -59,6 +59,7 @@ class Marker {
       sampled += stretch.size();
     });
     counts[kMark] = 0;
+    counts['-'] = sampled;  // take_id() passes over it.
     for (size_t byte = 0; byte < counts.size(); ++byte) {
       unused[byte] = counts[byte] * kRare <= sampled && kDigits[byte].kinds == 0;
       if (kDigits[byte].kinds != 0) signs_[byte] = {UINT32_MAX, 1};

@@ -42,6 +42,7 @@ TEST(SuffixSort, AgreesWithComparingTheSuffixes) {
 TEST(TextCodec, EachStageGivesBackAnyBytes) {
   std::vector<Content> texts{Content(kMiB), Content(70'000, 255), rows(300'000, 1), noise(100'000, 1)};
   for (const size_t size : {16'447, 16'448, 16'449, 2 * 16'448}) texts.push_back(rows(size, size));
+  encoders::append(texts.emplace_back(rows(70'000, 1)), as_view("0123abcd-ef01- has the only dashes"));
   const std::string_view letters = "0123456789abcdef0123456789abcdef09AF-\xff";
   for (size_t size = 1; size < 200; ++size) {
     texts.push_back(awkward_text(size));
