@@ -42,11 +42,11 @@ class PaddedText {
     constexpr Lanes kPlaces{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const auto bytes = static_cast<uint8_t>(length * sizeof(Symbol));
     Lanes differences{};
-    for (uint8_t at = 0; at < kPadding * sizeof(Symbol); at += sizeof(Lanes)) {
+    for (size_t at = 0; at < kPadding * sizeof(Symbol); at += sizeof(Lanes)) {
       Lanes left, right;
       std::memcpy(&left, data() + one + (at / sizeof(Symbol)), sizeof left);
       std::memcpy(&right, data() + other + (at / sizeof(Symbol)), sizeof right);
-      differences |= (left ^ right) & (kPlaces + at < bytes);
+      differences |= (left ^ right) & (kPlaces + static_cast<uint8_t>(at) < bytes);
     }
     const auto halves = std::bit_cast<std::array<uint64_t, 2>>(differences);
     return (halves[0] | halves[1]) == 0;
