@@ -17,10 +17,12 @@ namespace varve::splitter {
 namespace {
 
 // It has let go of the primary when it returns.
-FinishOutcome carry_out(Packet packet, const Descriptor& memory) {
+FinishOutcome carry_out(Packet packet, const Descriptor& memory, bool is_splitter_dead) {
   try {
     const auto order = decode<FinishOrder>(memory.read(0, decode<uint64_t>(packet.content)));
     const auto file = Descriptor::adopt(packet.files.at(0)->duplicate(), order.path);
+    // It was not begun, and another host may have taken that disk over since it was ordered.
+    if (is_splitter_dead && (order.sector_size || !is_local_file(*file))) return {};
     std::vector<Edit> edits;
     for (const auto& [kind, range, keep_allocated, payload] : order.steps) {
       const Record record{.kind = static_cast<RecordKind>(kind),
@@ -47,7 +49,7 @@ void attend(const Descriptor& socket, const Descriptor& memory, const Descriptor
     if (eventfd_t rings = 0; !is_last) ::eventfd_read(bell.number(), &rings);
     std::optional<Packet> packet = take_packet(socket.number());
     if (!packet) continue;
-    const FinishOutcome outcome = carry_out(*std::exchange(packet, std::nullopt), memory);
+    const FinishOutcome outcome = carry_out(*std::exchange(packet, std::nullopt), memory, is_last);
     try {
       send_packet(socket.number(), encode(outcome));
     } catch (const Error&) {
