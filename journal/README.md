@@ -821,6 +821,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [vm-commands-delete-an-overlay-that-has-writes](bugs/vm-commands-delete-an-overlay-that-has-writes.md) | [Open](../docs/known-issues.md#lost-data) |
 | [half-released-guest-has-exact-points](bugs/half-released-guest-has-exact-points.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [paused-node-shrinks-a-volume-again](bugs/paused-node-shrinks-a-volume-again.md) | [Open](../docs/known-issues.md#the-rest) |
-| [finisher-writes-for-a-long-stopped-splitter](bugs/finisher-writes-for-a-long-stopped-splitter.md) | [Open](../docs/known-issues.md#the-rest) |
+| [finisher-writes-for-a-long-stopped-splitter](bugs/finisher-writes-for-a-long-stopped-splitter.md) | Fixed |
 | [handover-in-a-first-copy-loses-its-sums](bugs/handover-in-a-first-copy-loses-its-sums.md) | [Open](../docs/known-issues.md#the-rest) |
 | [joined-stretches-refuse-sound-moments](bugs/joined-stretches-refuse-sound-moments.md) | [Open](../docs/known-issues.md#the-rest) |

@@ -1,13 +1,76 @@
 # Writing the primary and the journals at the same time
 
-**This is a trial, and the product does not do it.** The code, its tests and its model are in `a392d3fa`, and the next commit removes them. They were measured on a slightly older base. Varve still writes the journals first.
-
 ## The problem
 
-A commit waits for the journals' sync, and then for the primary's. [By the stages](commit-roofline.md), doing both at once would take it from 851 µs to 624, which is 36% more commits.
-But a crash may then leave the primary ahead of the log, in ranges that the log never heard of.
+A commit waited for the journals' sync, and then for the primary's. An unprotected disk syncs once, so with slow syncs Varve could never pass half of its rate. [By the stages](commit-roofline.md), syncs are three quarters of a commit.
+But if both run at once, a crash may leave the primary ahead of the log, in ranges that the log never heard of.
 
-## The design
+[A first trial](#the-first-trial) was removed again. [Write intents](write-intents.md) came later, and are the list of ranges that it lacked. [The manual](../docs/design/splitter.md#early-writes) has the design as it is now.
+
+## What one sync cannot tell
+
+The old order was evidence. A write on the primary had been saved, so if the log lacked it, every journal had dropped it, and a gap was due. Now take two runs:
+
+1. The whole site loses power after the primary's sync, and before the journals'. No disk lies, and the write was never answered.
+2. All three syncs return, the write is answered, the site loses power, and both journals turn out to have lied.
+
+Every disk is the same after both. Only something that is synced after the journals could part them, and that is the second sync. So no note of "what was never answered" can exist.
+
+| What to say of the host's downtime | Verdict |
+| --- | --- |
+| A gap, as before | An honest power cut would open one, whenever the primary won the race |
+| Exact | Wrong in the second run. It would widen [a known wrong answer](bugs/lost-write-hides-in-a-followed-range.md#what-is-left) |
+| Unproven until the recheck ends, as for a lost checksum | That takes hours of sound moments, in which the application runs again |
+| Date the step back to the crash, so that the downtime has the write | Right in both runs. But a time would no longer name a prefix of the log, for every reader and for retention. Not built |
+| **Unproven until the start, and go early only where that is so anyway** | Built |
+
+After any reboot, the downtime of a `gap` group's host is [unproven](bugs/reverted-hosts-bypass-is-served.md#fix), and so is that of a `slow` group's only host, from 2 s after its last report. So the price is those 2 s, whose bytes are those of the last exact point.
+A `slow` group of several hosts would lose exact moments for the whole downtime, and keeps two syncs. If only processes were killed, the tally has every answer, and nothing is doubted.
+
+## A fenced splitter
+
+| How to keep its write off a successor's disk | Verdict |
+| --- | --- |
+| A lease, which the successor waits out | A virtual machine that is paused with its clocks wakes inside its lease. And `volume move` waits for nobody |
+| Undo the write once it is refused | It needs a read before each write, and the undoing could land on the successor's data too |
+| Ask whether a device is shared | Nothing tells. Cloud disks that several machines attach look like local NVMe |
+| **Only a file on a local file system** | Built. Its lock keeps every successor away until this process and its finisher have ended |
+
+**So a block device gains nothing.** A persistent reservation could let the disk itself do the fencing, and is the next thing to try.
+A refused write may stay on the fenced splitter's own file, as a failed write may on any disk. Its range is dirty there. The rule for steady commits is a lease as well, so a splitter that wakes from a pause writes nothing early.
+
+## The other readers
+
+| Who | What an early write changes |
+| --- | --- |
+| A client's read | It asks after reading, and waits if it overlaps. A check before would race with the write |
+| A start | It follows the listed ranges after every crash, and no longer only under doubt. It excuses known pages there, and cannot take a later time of the file for another program's |
+| The next session's intents | They replace the lists. If the ranges became dirty instead of being followed, the note is saved first |
+| Copies and comparisons | Nothing. They already leave out every change that has not ended |
+| A recheck, a fill, the check of `--from` | No write is early while they run |
+| Going alone, a bypass | The batch is on the primary already, so it is its answer that waits for the dirty map. It gets no tally, which would claim a saved write |
+| A new attachment | The batch is appended again, and listed as early again |
+| The finisher | It may complete an early write. The next start waits for it, and then follows |
+| A rollback, a resize, a trim | Never early |
+| A replacement, an upgrade | They wait until every write has ended. Lists of 0.5.0 have no early ranges |
+
+A start cannot tell another program's change inside a listed range. So hot ranges are small, go within 0.4 s, and exist only while an application commits.
+The first trial narrowed that after a kill, with an unsynced file of exact ranges. Here that write would be one more way for a hung state directory to hold a commit up. It is not built, and the limit is in the manual.
+
+## How it is checked
+
+`models/primary.pml` has the lists in their two slots, any choice of hot ranges, and reads. With two writes and two crashes it has 11.5 million states, and no error. Three writes were too many to search.
+Six planted bugs fail it: an answer before the log, a write that is only partly in a hot range, a hot range that is used before its sync, a list that drops a write under way, a start that follows only the log's ranges, and a read of what is not saved.
+
+The simulator's seeds from 1,000,000 on commit as databases do, so the earlier seeds keep their workloads. No judge got a new excuse. The `EarlyWrite` tests catch each of five bugs that were planted in the code.
+
+At first 400 such seeds passed, and proved less than it seemed: a planted early answer failed the fifth, but an unlisted hot range went unnoticed for minutes. The simulated network delivers a dead host's last write once it heals, as the first trial had found too. So these seeds have a fault that loses it.
+
+## The first trial
+
+Its code, tests and model are in `a392d3fa`, and the next commit removes them. It listed coarse regions in the note. By the stages it could have taken a commit from 851 µs to 624.
+
+### Its design
 
 | Question | Answer |
 | --- | --- |
@@ -22,7 +85,7 @@ The regions could have been kept in the log's state, where no snapshot of the st
 
 It adds about 440 lines to the splitter, a field to the note, and a file to the state directory.
 
-## What it gains
+### What it gained
 
 Commits of 8 KiB a second. Labs ran side by side on 12 cores, with the primary and the journals on one disk that other work used too. They took turns of 2 s, and each was restored and compared.
 These builds did not yet have the file of exact ranges, which adds a cached write to each batch.
@@ -46,7 +109,7 @@ From a kill until the next write is answered, three times each on that loaded ma
 | Two regions, as after a power cut | 0.20 to 0.33 | 8 MB |
 | The whole volume | 1.2 to 1.5 | 268 MB. It grows with the volume, so this is no design for a real one |
 
-## What it costs
+### What it cost
 
 No acknowledged write is lost, and a crash opens no gap. But in a listed region a start cannot tell an early write from any other difference:
 
@@ -58,7 +121,7 @@ No acknowledged write is lost, and a crash opens no gap. But in a listed region 
 Three tests failed with it, and were left as they are. `Fencing.ALiveSplitterIsKeptAndASilentOneIsFenced` shows the third cost.
 `Restart.AfterAPowerCutThePrimaryHasEverySavedWriteAndLittleIsRead` and `Blackout.WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison` limit what a start reads, and their 2 MiB volume is one region.
 
-## How it was checked
+### How it was checked
 
 The Spin model has two blocks, four writes and two crashes: 2.2 million states, and no error. Each of seven planted bugs fails it:
 an answer before the log, or before the primary; a range that is not noted; a note used before it is saved; a range dropped while it is written; a read of what is not saved; and following only what the log lists.
@@ -66,13 +129,13 @@ an answer before the log, or before the primary; a range that is not noted; a no
 The simulator passes 300 seeds. Before the exact ranges were added, it caught three bugs that were planted in the code, and so did the new unit tests: an answer before the log (seed 32), a range that is not noted (54), and regions that are not followed (109).
 The system tests of the NBD server and the durable primary pass. No real host's power was cut during early writes, TSan was not run, and nor was pgbench.
 
-## Wrong guesses
+### Wrong guesses
 
 - At first a start under slight doubt left the regions to the recheck, to keep the trace of a lost write. The recheck then took an early write for a lost one, and refused moments that had been points (seeds 13 and 25).
 - Regions were thought to be enough after a kill too. But an image that `dd` put on a small device was then followed with no gap and no way back. Three system tests showed it, and the file of exact ranges mends it.
 - The first test of a crash passed without any following. The simulated network delivered the dead splitter's write once it healed. Only the planted bug showed that.
 
-## The verdict
+### Its verdict
 
 Not as the default. It does not reach 0.6 of an unprotected disk, does nothing for scattered commits, and gives up evidence in just the blocks that a database cares about most.
 It is worth timing again with the primary on a disk of its own and a real network, and with pgbench.

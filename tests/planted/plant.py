@@ -75,12 +75,12 @@ def main():
     project = read_project()
     caught = {}
     for name, change in changes.items():
-        suite = bugs[name].get("suite")
+        suite, first = bugs[name].get("suite"), bugs[name].get("first_seed", 1)
         build(project | change, suite or "simulator")
         if suite and (test := first_failed_test(suite)):
             caught[name] = [suite, f"--gtest_filter={test}"]
             print(f"{name}: caught by {test}", flush=True)
-        elif not suite and (failure := first_failure("--count", options.seeds)):
+        elif not suite and (failure := first_failure("--seed", first, "--count", options.seeds)):
             caught[name] = ["simulator", "--seed", str(failure[0])]
             print("{}: caught by seed {}: {:.150}".format(name, *failure), flush=True)
         else:

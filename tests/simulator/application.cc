@@ -219,7 +219,7 @@ void Application::stop() {
 }
 
 Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
-  const Duration pause = spread(world_, 250ms, 4s);
+  const Duration pause = spread(world_, 250ms, 4s) / (estate_.plan.commits ? 4 : 1);
   try {
     while (!stopping_) {
       co_await (world_.chance(estate_.plan.hard_on_hosts ? 0.1 : 0.01) ? resize(volume) : burst(volume));
@@ -242,7 +242,23 @@ Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
           plan.name);
 }
 
+// A log whose last page is written again, or scattered pages. Faults should mostly come in the midst of it.
+Task<> Application::commit_steadily(splitter::Volume& volume) {
+  const bool is_log = world_.chance(0.5);
+  const Duration pause = std::min<Duration>(spread(world_, 1ms, 60ms), estate_.plan.latency * 20);
+  uint64_t end = world_.below(primary.size());
+  co_await parallel_for(spread(world_, 10, 100), spread(world_, 1, 4), [&](size_t) -> Task<> {
+    if (stopping_) co_return;
+    const uint64_t page = end % primary.size() / kBlock * kBlock;
+    end += world_.below(kBlock);
+    co_await change(volume, is_log ? std::optional(Range{page, kBlock}) : std::nullopt);
+    co_await volume.flush();
+    co_await estate_.trouble_ahead.wait_for(world_.between({}, pause));
+  });
+}
+
 Task<> Application::burst(splitter::Volume& volume) {
+  if (estate_.plan.commits && world_.chance(0.7)) return commit_steadily(volume);
   return parallel_for(spread(world_, 1, 12), 1 + world_.below(4),
                       [this, &volume](size_t) { return change(volume); });
 }
@@ -278,13 +294,13 @@ Image Application::make_content(Range range) {
   }
 }
 
-Task<> Application::change(splitter::Volume& volume) {
+Task<> Application::change(splitter::Volume& volume, std::optional<Range> where) {
   const uint64_t size = truth.newest().size();
   Range range{world_.below(size), spread(world_, 1, 32 * kKiB)};
   if (world_.chance(0.6)) range = {range.offset / kBlock * kBlock, kBlock << world_.below(3)};
   if (estate_.plan.compressed) range.length = spread(world_, 8 * kKiB, 64 * kKiB);
   if (estate_.plan.overload && estate_.bytes_written < kOverloadBytes) range.length = 256 * kKiB;
-  range = range.within({0, size});
+  range = where.value_or(range).within({0, size});
   const bool zeros = world_.chance(0.1);
   const Bytes content(zeros ? Image(range.length) : make_content(range));
   const Timestamp sent = world_.true_time();

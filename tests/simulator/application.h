@@ -89,7 +89,8 @@ class Application {
   bool may_lapse() const;
   bool may_lapse_at_start() const;
   Task<> burst(splitter::Volume& volume);
-  Task<> change(splitter::Volume& volume);
+  Task<> commit_steadily(splitter::Volume& volume);
+  Task<> change(splitter::Volume& volume, std::optional<Range> where = {});
   Task<> resize(splitter::Volume& volume);
   Task<> remember(ClusterClient& cluster);
   Task<> roll_back(splitter::Volume& volume, ClusterClient& cluster);

@@ -114,7 +114,7 @@ Task<> UpkeepMachine::live() {
   co_await sleep_for(spread(estate_.world, 2s, 2min));
 }
 
-Estate::Estate(uint64_t seed) : world(seed) {
+Estate::Estate(uint64_t seed) : world(seed), plan(Scenario::draw(world, seed)) {
   network.set_latency(20us, plan.latency);
   kv.faults().most = 2 * plan.latency;
   store.faults().most = spread(world, 10ms, 300ms);

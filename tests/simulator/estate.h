@@ -86,7 +86,7 @@ struct Estate {
   }
 
   World world;
-  const Scenario plan = Scenario::draw(world);
+  const Scenario plan;
   const Key key{1};
   Tally tally;
   SimNetwork network{world};

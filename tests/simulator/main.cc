@@ -89,7 +89,7 @@ bool run_all(const Options& options) {
   while (true) {
     while (running.size() < options.jobs && drawn < options.count && failures < options.most_failures) {
       const uint64_t seed = options.first + drawn++;
-      if (World world(seed); Scenario::draw(world).describe().find(options.only) == std::string::npos)
+      if (World world(seed); Scenario::draw(world, seed).describe().find(options.only) == std::string::npos)
         continue;
       ++started;
       auto child = std::make_unique<Child>(seed);

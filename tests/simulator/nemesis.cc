@@ -33,6 +33,7 @@ Task<> Nemesis::run() {
   if (world_.chance(0.3)) kinds.push_back(&Nemesis::thin_link);
   if (!plan.overload && world_.chance(0.1)) co_await judge_a_grey_failure(estate_);
   if (plan.bypasses) kinds.insert(kinds.end(), 1 + (kinds.size() / 3), &Nemesis::bypass);
+  if (plan.commits) kinds.insert(kinds.end(), 1 + (kinds.size() / 3), &Nemesis::strand_writes);
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
   if (plan.wild_clocks || plan.one_wrong_clock) {
     kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
@@ -96,7 +97,7 @@ Task<> Nemesis::run() {
 
 Task<> Nemesis::inflict(Fault fault) {
   const std::array on_network{&Nemesis::partition, &Nemesis::isolate, &Nemesis::lose_packets,
-                              &Nemesis::reset_connections};
+                              &Nemesis::reset_connections, &Nemesis::strand_writes};
   const auto count = static_cast<int>(std::ranges::count(on_network, fault));
   network_faults_ += count;
   co_await (this->*fault)();
@@ -176,6 +177,21 @@ Task<> Nemesis::black_out() {
     for (Machine& host : hosts_) machines.push_back(&host);
   }
   return take_down(machines, true);
+}
+
+// After any other crash the network still delivers what the host had sent, so its primary is seldom ahead.
+Task<> Nemesis::strand_writes() {
+  std::vector<Machine*> machines{&pick(world_, hosts_)};
+  const Machine& host = *machines.front();
+  if (world_.chance(0.3)) {
+    for (Machine& node : estate_.nodes) machines.push_back(&node);
+  }
+  spdlog::info("FAULT: {} is cut off, and what it sends is lost", host.name());
+  silence(host);
+  co_await sleep_for(spread(world_, 10ms, 500ms));
+  estate_.network.reset_connections(host.name());
+  estate_.network.heal();
+  co_await take_down(machines, world_.chance(0.5));
 }
 
 Task<> Nemesis::restart_host() {

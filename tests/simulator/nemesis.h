@@ -42,6 +42,7 @@ class Nemesis {
   Task<> leave_clock_wrong(Machine& machine, Duration error, Machine* with = nullptr);
   Task<> jump_minority_of_clocks();
   Task<> crash_host();
+  Task<> strand_writes();
   Task<> restart_host();
   Task<> bypass();
   Task<> note_ends_of_bypasses();

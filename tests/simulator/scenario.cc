@@ -15,7 +15,7 @@ Duration spread(World& world, Duration least, Duration most) {
   return Duration(spread(world, least.count(), most.count()));
 }
 
-Scenario Scenario::draw(World& world) {
+Scenario Scenario::draw(World& world, uint64_t seed) {
   Scenario plan{.nodes = world.chance(0.6) ? 3 : 4 + world.below(2),
                 .hosts = 1 + world.below(3),
                 .harm = static_cast<Harm>(world.below(5) / 2),
@@ -62,6 +62,7 @@ Scenario Scenario::draw(World& world) {
   plan.bypasses = !plan.meddling && !plan.wild_clocks && world.chance(0.3);
   plan.moves = plan.harm != Harm::kBeyond && !plan.overload && !plan.adoption && !plan.absences &&
                !plan.snapshots && world.chance(0.25);
+  plan.commits = seed >= kFirstSeedWithCommits && !plan.overload;
   return plan;
 }
 
@@ -79,6 +80,7 @@ std::string Scenario::describe() const {
   if (absences) text += ", absent objects";
   if (snapshots) text += ", memory snapshots";
   if (bypasses) text += ", bypasses";
+  if (commits) text += ", commits";
   if (moves) text += ", new disks";
   if (compressed) text += ", compressed data";
   for (const VolumePlan& volume : volumes) {

@@ -21,8 +21,11 @@ struct VolumePlan {
   bool is_device = false;
 };
 
+// From this seed on, applications commit as databases do, so their splitters write early.
+constexpr uint64_t kFirstSeedWithCommits = 1'000'000;
+
 struct Scenario {
-  static Scenario draw(World& world);
+  static Scenario draw(World& world, uint64_t seed);
 
   size_t nodes = 3;
   size_t hosts = 1;
@@ -55,6 +58,8 @@ struct Scenario {
   bool moves = false;      // See mover.h.
 
   bool bypasses = false;  // Operators tell hosts to go on without the cluster, whether or not it is alive.
+
+  bool commits = false;
 
   std::string describe() const;
 };

@@ -196,6 +196,31 @@ def test_a_power_cut_takes_no_acknowledged_write_and_opens_no_gap(shared_lab, cl
     assert shared_lab.group(group)["gaps"] == []
 
 
+def test_a_power_cut_amid_commits_takes_none_and_opens_no_gap(shared_lab, cleanup, folder):
+    """The primary then gets each write beside the journals, and may be ahead of them."""
+    disk = file_system(cleanup, folder, "ext4")
+    primary = sparse(disk.link / "v.img")
+    group, host = protect_on(shared_lab, cleanup, primary)
+    for places in (range(0, 40 * PAGE, PAGE), random.sample(range(0, SIZE, PAGE), 40)):
+        shared_lab.wait(group, "protected")
+        client, reader = host.client(f"{group}/v"), host.client(f"{group}/v")
+        writes = {at: random.randbytes(PAGE) for at in places}
+        *committed, last = writes
+        for at in committed:
+            send(client, writes[at], at)
+            reader.pread(PAGE, at)  # It may have to wait for the log.
+            drain(client)
+            client.flush()
+            assert reader.pread(PAGE, at) == writes[at]
+        send(client, writes[last], last)
+        disk.cut_power(host)
+        left = primary.read_bytes()
+        assert [at for at in committed if left[at : at + PAGE] != writes[at]] == []
+        host.start()
+        assert latest(shared_lab, group) == left == primary.read_bytes()
+    assert shared_lab.group(group)["gaps"] == []
+
+
 @pytest.mark.parametrize("how", ["dd", "restore"])
 def test_an_image_that_is_put_on_a_device_after_a_kill_is_kept(shared_lab, cleanup, folder, how):
     lab, device = shared_lab, loop_device(cleanup, folder)

@@ -133,7 +133,7 @@ Task<> SimPrimary::apply(splitter::EditBatch batch) {
     }
     tamper(record);
   }
-  co_await make_durable(false);
+  if (!batch.edits.empty()) co_await make_durable(false);
   batch.line->note_durable(batch.place);
   if (world_.chance(0.5)) co_await delay();  // A writer may hear of an edit before the loop does.
 }

@@ -32,6 +32,7 @@ class SimPrimary : public splitter::Primary {
   std::string identity() const override { return std::to_string(identity_); }
   std::string boot() const override { return std::to_string(boots_); }
   uint64_t size() const override { return cached_.size; }
+  bool takes_early_writes() const override { return kind_ == Kind::kFile; }
   Task<splitter::Traces> traces() override;
   Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override;
   Task<Bytes> read(uint64_t offset, size_t length) override;

@@ -37,6 +37,9 @@ class DurableEditor {
   void make(std::span<const Edit> edits, std::atomic<uint64_t>& size);
   void sync();
 
+  // Whether no other machine can write it.
+  bool is_local() const { return is_local_; }
+
   // For the finisher. The splitter syncs, and must be the one to hear of lost pages.
   void make_for_another(std::span<const Edit> edits) const;
 

@@ -20,10 +20,31 @@ uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()
   return first_ + waiting_.size() - 1;
 }
 
+uint64_t AnswerLine::join_early(std::vector<nbd::Ticket> tickets) {
+  const std::lock_guard lock(mutex_);
+  waiting_.push_back({.tickets = std::move(tickets), .is_saved = false});
+  return first_ + waiting_.size() - 1;
+}
+
+bool AnswerLine::note_saved(uint64_t place, std::function<void()> prelude) {
+  const std::lock_guard lock(mutex_);
+  Waiting& batch = waiting_.at(place - first_);
+  batch.prelude = std::move(prelude);
+  batch.is_saved = true;
+  return batch.is_durable;
+}
+
+std::vector<nbd::Ticket> AnswerLine::take_tickets(uint64_t place) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(waiting_.at(place - first_).tickets, {});
+}
+
 void AnswerLine::note_durable(uint64_t place) {
   std::unique_lock lock(mutex_);
-  waiting_.at(place - first_).is_durable = true;
-  if (!std::exchange(is_answering_, true)) answer_due(lock, place);
+  Waiting& batch = waiting_.at(place - first_);
+  batch.is_durable = true;
+  batch.is_due = batch.is_saved;
+  if (batch.is_due && !std::exchange(is_answering_, true)) answer_due(lock, place);
 }
 
 std::optional<uint64_t> AnswerLine::pass_if_stuck() {
@@ -37,7 +58,7 @@ std::optional<uint64_t> AnswerLine::pass_if_stuck() {
 
 // Whoever passes a prelude takes the turn to answer over from its caller, and begins no prelude itself.
 void AnswerLine::answer_due(std::unique_lock<std::mutex>& lock, std::optional<uint64_t> caller) {
-  const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().is_durable; };
+  const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().is_due; };
   while (is_next_due() || !due_.empty()) {
     std::function<void()> prelude;
     for (; is_next_due(); waiting_.pop_front(), ++first_) {

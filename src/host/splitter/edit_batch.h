@@ -27,6 +27,15 @@ class AnswerLine {
   // together with this one. Returns the batch's place.
   uint64_t join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude);
 
+  // For a batch that the log has not saved yet, and that is not answered before note_saved() either.
+  uint64_t join_early(std::vector<nbd::Ticket> tickets);
+
+  // It never answers. So if the batch is durable already, it returns true, and note_durable() is due again.
+  bool note_saved(uint64_t place, std::function<void()> prelude);
+
+  // For an early batch that will never be saved.
+  std::vector<nbd::Ticket> take_tickets(uint64_t place);
+
   // Any thread may call it. It blocks, and only one thread at a time is in a prelude.
   void note_durable(uint64_t place);
 
@@ -43,7 +52,9 @@ class AnswerLine {
   struct Waiting {
     std::vector<nbd::Ticket> tickets;
     std::function<void()> prelude;
+    bool is_saved = true;
     bool is_durable = false;
+    bool is_due = false;
   };
 
   struct Prelude {

@@ -38,6 +38,7 @@ class OpenPrimary : public nbd::Source {
   const std::string& identity() const { return tracer_.identity(); }
   uint64_t size() const { return size_; }
   bool is_device() const { return is_device_; }
+  bool is_local() const { return editor_.is_local(); }
   uint32_t sector_size() const { return sector_size_; }
 
   Traces traces() {
@@ -96,7 +97,7 @@ class OpenPrimary : public nbd::Source {
   }
 
   void apply(const EditBatch& batch) {
-    editor_.make(batch.edits, size_);
+    if (!batch.edits.empty()) editor_.make(batch.edits, size_);
     batch.line->note_durable(batch.place);
   }
 
@@ -210,6 +211,7 @@ class ThreadedPrimary : public FilePrimary {
   uint64_t size() const override { return open_ ? open_->size() : 0; }
   bool use_only(uint64_t size) override { return open_->use_only(size); }
   bool can_shrink() const override { return !open_->is_device(); }
+  bool takes_early_writes() const override { return open_->is_local(); }
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
 

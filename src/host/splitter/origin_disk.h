@@ -102,6 +102,7 @@ class OriginDisk : public Primary {
   uint64_t size() const override { return disk_.size(); }
   bool use_only(uint64_t size) override { return disk_.use_only(size); }
   bool can_shrink() const override { return disk_.can_shrink(); }
+  bool takes_early_writes() const override { return !has_pending() && disk_.takes_early_writes(); }
   uint32_t sector_size() const override { return disk_.sector_size(); }
   Task<Traces> traces() override { return disk_.traces(); }
   Task<> search_for_writers() override { return disk_.search_for_writers(); }

@@ -35,6 +35,10 @@ class Primary {
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
 
+  // Only this machine can write it, and no other splitter can have it while this one does. So it may get a
+  // write before the log has shown that this splitter is not fenced.
+  virtual bool takes_early_writes() const { return false; }
+
   // From now on only so much of a device is the volume. False, with no change, if it cannot be.
   virtual bool use_only(uint64_t /*size*/) { return false; }
 
@@ -60,6 +64,7 @@ class Primary {
 
   // Makes the edits as if in order, makes them durable, and then tells their line. Calls may be under way
   // together if their ranges do not overlap. Until it returns, or if it throws, any part may have been made.
+  // With no edits it only tells the line, which may block.
   virtual Task<> apply(EditBatch batch) = 0;
 
   // Makes durable what a failed apply(), a killed splitter or another program has left, and a file's times.

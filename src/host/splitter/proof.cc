@@ -91,7 +91,7 @@ Task<Verdict> Proof::judge(Primary& primary, const DirtyMap& dirty, const Volume
 Change Proof::judge_traces(const VolumeView& view) const {
   const auto is_last = [&](const std::optional<Traces>& traces, WriteId write) {
     return traces && !note_.ahead && !note_.resizing_to && note_.origin.stage != OriginStage::kFilling &&
-           view.state.last_change() <= write;
+           !has_early_writes_ && view.state.last_change() <= write;
   };
   if (is_last(note_.sighting.traces, note_.synced.write))
     return change_between(*note_.sighting.traces, traces_);

@@ -28,11 +28,16 @@ class Proof {
 
   bool is_same_primary() const { return is_same_primary_; }
 
+  bool is_same_boot() const { return is_same_boot_; }
+
+  // The primary may have writes of ours that the log never got, and their traces.
+  void note_early_writes() { has_early_writes_ = true; }
+
   // The verdict if the log has no say in it.
   std::optional<Verdict> judge_alone() const;
 
   // After a crash. `view` is of a log whose last records for the volume are this primary's, and `in_doubt`
-  // has the ranges of its writes that are not known to be acknowledged.
+  // has the ranges of the writes that are not known to be acknowledged.
   Task<Verdict> judge(Primary& primary, const DirtyMap& dirty, const VolumeView& view,
                       const RangeSet& in_doubt) const;
 
@@ -66,6 +71,7 @@ class Proof {
   bool is_same_primary_ = false;
   bool is_same_size_ = false;
   bool is_same_boot_ = false;
+  bool has_early_writes_ = false;
   LastLook look_;  // Empty unless it is newer than the note.
   Timestamp asked_at_;
   std::vector<Range> changed_pages_;

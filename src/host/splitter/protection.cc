@@ -199,6 +199,8 @@ Task<> Protection::join() {
     co_await std::move(following);
   }
   replica_.trust();
+  // This session's intents will replace those that say where the primary may be ahead.
+  if (replica_.ledger.intents().lists_early_writes() && has_to_copy()) co_await replica_.ledger.save();
   if (can_end_doubt_before_gap(view.state)) co_await repeat_vouch_of_etcd();
   const std::optional<UnreportedBypass> bypass = unreported_bypass();
   bool lapsed = admit_differences(view);

@@ -114,7 +114,10 @@ Task<> Protection::vouch() {
                       asks_to_bypass ? std::optional(progress.time) : std::nullopt,
                       replica_.has_compared_all,
                       /*used_only_checked=*/true};
-  co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
+  Record record = make_record(RecordKind::kVouch, encode(promise));
+  record.offset = replica_.may_have_hidden_a_loss ? 1 : 0;
+  co_await log_->wait_until_saved(log_->append(std::move(record)));
+  replica_.may_have_hidden_a_loss = false;
   was_away_ = !promise.was_away && has_stood_still();
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
   promised_ = promise;

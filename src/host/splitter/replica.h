@@ -101,6 +101,10 @@ class Replica {
   // When each point was first asked for, by the group and the volume's last record then.
   std::map<std::tuple<GroupId, WriteId, std::string>, Timestamp> pins_asked;
 
+  // Its start has followed the primary where a write that the journals lost would look like an early
+  // one. The next vouch says so.
+  bool may_have_hidden_a_loss = false;
+
   bool has_compared_all = false;  // As in Vouch, of the last recheck.
   uint32_t other_writer = 0;      // A process that has the primary open for writing.
   Timestamp withdrawn_until;      // For the next Checked.

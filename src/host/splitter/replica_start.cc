@@ -6,13 +6,14 @@ namespace varve::splitter {
 namespace {
 
 // Following the primary erases the trace of a lost write, as overwriting it does. A difference is no such
-// trace only where the log has a write that may not have reached the primary.
+// trace where the log has a write that may not have reached the primary, or the primary an `early` one.
 Task<> keep_for_recheck(Replica& replica, const VolumeView& view, std::span<const Range> ranges,
-                        WriteId acknowledged) {
+                        std::span<const Range> early, WriteId acknowledged) {
   if (replica.ledger.dirty().any() || replica.ledger.note().ahead) co_return;  // History differs anyway.
   acknowledged = std::max(acknowledged, replica.ledger.intents().left_acknowledged());
   RangeSet left_out;
   for (const Range& range : view.state.unacknowledged.ranges_after(acknowledged)) left_out.add(range);
+  for (const Range& range : early) left_out.add(range);
   std::vector<Overwritten::Sum> wanted;
   for (const Range& range : ranges) {
     for (const Range& part : left_out.gaps_in(range)) wanted.push_back({view.position, part});
@@ -95,6 +96,9 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
     co_return {};
   }
   std::vector<Range> ranges = logged.ranges_after(acknowledged);
+  const std::vector<Range> early = ledger.intents().left_early(view.state.last_write);
+  if (!early.empty()) proof_.note_early_writes();
+  ranges.insert(ranges.begin(), early.begin(), early.end());
   RangeSet in_doubt;
   for (const Range& range : ranges) in_doubt.add(range);
   const Verdict verdict = co_await proof_.judge(primary, ledger.dirty(), view, in_doubt);
@@ -104,7 +108,10 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
     change->unseen_since = std::min(change->unseen_since.value_or(Timestamp::max()), proof_.pages_read_at());
   if (note.recheck) {
     const std::vector<Range> ahead = ledger.intents().left_beyond(view.state.last_write);
-    co_await keep_for_recheck(*this, view, ahead, acknowledged);
+    co_await keep_for_recheck(*this, view, ahead, early, acknowledged);
+    // The tally outlasts a kill, so then it would have shown any acknowledged write that the log lacks.
+    const bool is_tallied = proof_.is_same_boot() && logged.reported.write <= note.acknowledged;
+    if (!early.empty() && !is_tallied) may_have_hidden_a_loss = true;
     ranges.insert(ranges.begin(), ahead.begin(), ahead.end());
   }
   co_return ranges;

@@ -79,7 +79,7 @@ void Volume::on_connect() {
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {
   require_service();
-  return replica_.primary.read(offset, length);
+  return replica_.path.read({offset, length});
 }
 
 Task<> Volume::write(uint64_t offset, Bytes content) {
@@ -93,7 +93,7 @@ bool Volume::begin_write(uint64_t offset, const Bytes& content, const nbd::Ticke
 
 std::shared_ptr<const nbd::Source> Volume::source() {
   require_service();
-  return replica_.primary.source();
+  return replica_.path.source();
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
@@ -104,6 +104,7 @@ Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
 Task<> Volume::flush() {
   require_service();
   if (Poller* poller = Poller::of_this_thread()) poller->note_flush(now());
+  replica_.path.note_flush();
   co_return;
 }
 

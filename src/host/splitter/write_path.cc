@@ -48,10 +48,13 @@ class Waiter : public nbd::Writer {
 
 WritePath::WritePath(Primary& primary, Ledger& ledger, Sentry& sentry)
     : primary_(primary), ledger_(ledger), sentry_(sentry) {
+  ledger_.intents().on_allowed_early = [this] { ready_.notify(); };
   applier_.spawn(keep_applying());
   applier_.spawn(keep_ending());
   applier_.spawn(keep_passing_hung_tally());
 }
+
+WritePath::~WritePath() { unsaved_->abandon(Error(ErrorCode::kFailed, "its splitter has stopped")); }
 
 Task<> WritePath::submit(Edit edit) {
   const Promise<> done;
@@ -75,7 +78,10 @@ void WritePath::enqueue(Change change) {
   for (Watch* watch : watches_) watch->add(edit.record);
   change.arrived = now();
   if (Poller* poller = Poller::of_this_thread()) poller->note_write(change.arrived);
-  if (log_ != nullptr) append(change, queue_.all());
+  if (log_ != nullptr) {
+    append(change, queue_.all(), !change.awaits_end && is_time_for_early());
+    if (ledger_.intents().allows_early(change.intent)) ready_.notify();
+  }
   if (alone_) {
     change.state = State::kAlone;
     ready_.notify();
@@ -84,10 +90,11 @@ void WritePath::enqueue(Change change) {
   ++submitted_;
 }
 
-void WritePath::append(Change& change, std::span<const Change> earlier) {
+void WritePath::append(Change& change, std::span<const Change> earlier, bool may_be_early) {
   change.write = log_->append(change.edit.record);
   const bool is_resize = change.edit.record.kind == RecordKind::kResize;  // A start compares sizes anyway.
-  change.intent = ledger_.intents().add(change.write, is_resize ? Range{} : changed_by(change.edit.record));
+  change.intent =
+      ledger_.intents().add(change.write, is_resize ? Range{} : changed_by(change.edit.record), may_be_early);
   const Note& note = ledger_.note();
   // In a gap history differs anyway.
   if (!note.recheck || ledger_.dirty().any() || !note.added_data.empty()) return baseline_.reset();
@@ -123,7 +130,8 @@ void WritePath::log_to(Attachment& log) {
   ledger_.intents().begin(session_);
   for (Change& change : queue_.all()) {
     if (change.state == State::kUnsaved) {
-      append(change, {queue_.all().data(), &change});
+      const std::span<const Change> earlier(queue_.all().data(), &change);
+      append(change, earlier, /*may_be_early=*/earlier.size() < flying_);
     } else {
       change.write = {};
       ++period_begins_after_;
@@ -168,6 +176,7 @@ void WritePath::fail(const Error& reason) {
   if (failure_) return;
   unlink();
   failure_ = reason;
+  abandon_early(reason);
   for (Change& change : queue_.all()) {
     if (change.state != State::kUnsaved) continue;
     answer_all({&change.ticket, 1}, &reason);
@@ -208,9 +217,14 @@ Task<> WritePath::relay(Attachment& log) {
 
 Task<> WritePath::keep_applying() {
   while (true) {
-    const size_t count = size_of_next_batch();
+    const bool is_early = flying_ < queue_.size() && !is_ready(queue_.all()[flying_]);
+    const size_t count = size_of_next_batch(is_early);
     if (count == 0) {
       co_await ready_.wait();
+      continue;
+    }
+    if (is_early) {
+      begin_batch(count, nullptr);
       continue;
     }
     std::exception_ptr failure;
@@ -224,7 +238,7 @@ Task<> WritePath::keep_applying() {
   }
 }
 
-size_t WritePath::size_of_next_batch() const {
+size_t WritePath::size_of_next_batch(bool is_early) const {
   if (flights_.size() >= kMostBatches) return 0;
   const auto flying = queue_.all().first(flying_);
   size_t count = 0;
@@ -232,8 +246,8 @@ size_t WritePath::size_of_next_batch() const {
     const auto blocks = [&](const Change& other) {
       return must_wait_for(change.edit.record, other.edit.record);
     };
-    if (!is_ready(change) || count == kMostInBatch || bytes >= kBatchBytes ||
-        std::ranges::any_of(flying, blocks))
+    if (!(is_early ? may_go_early(change) : is_ready(change)) || count == kMostInBatch ||
+        bytes >= kBatchBytes || std::ranges::any_of(flying, blocks))
       break;
     bytes += change.edit.record.footprint();
     ++count;
@@ -259,15 +273,19 @@ Task<> WritePath::sum_uncompared(size_t count) {
 Task<> WritePath::prepare_for(size_t count) {
   if (const uint64_t intent = queue_.all()[flying_ + count - 1].intent; ledger_.intents().is_due(intent))
     co_await ledger_.intents().wait_for(intent);
+  co_await note_what_is_alone(queue_.all().subspan(flying_, count));
+  // If that fails or hangs, the next start goes by when the log last heard this splitter.
+  if (!is_note_fresh()) co_await ledger_.try_to_save();
+}
+
+Task<> WritePath::note_what_is_alone(std::span<const Change> changes) {
   bool any_alone = false;
-  for (const Change& change : queue_.all().subspan(flying_, count)) {
+  for (const Change& change : changes) {
     if (change.state != State::kAlone || passes_through_) continue;
     ledger_.mark_dirty(changed_by(change.edit.record));
     any_alone = true;
   }
   if (any_alone) co_await ledger_.get_ahead();
-  // If that fails or hangs, the next start goes by when the log last heard this splitter.
-  if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.try_to_save();
 }
 
 void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
@@ -278,23 +296,31 @@ void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
     flight.edits.push_back(change.edit);
     if (!change.awaits_end) tickets.push_back(std::move(change.ticket));
   }
+  flight.first = ended_ + flying_;
   flying_ += count;
   sentry_.before_edits(flight.edits);
   flight.count = count_after(changes.back());
+  const bool is_early = !is_ready(changes.back());
   flight.place =
-      line_->join(std::move(tickets), flight.count ? ledger_.tally().write_of(flight.count) : nullptr);
+      is_early ? line_->join_early(std::move(tickets)) : line_->join(std::move(tickets), prelude_of(flight));
   if (failure) {
     flight.outcome.fail(std::move(failure));
+  } else if (is_early) {
+    applier_.spawn(deliver(apply_early(flight), flight.outcome));
   } else {
     applier_.spawn(deliver(primary_.apply({flight.edits, line_, flight.place}), flight.outcome));
   }
   begun_.notify();
 }
 
-Tally::SharedCount WritePath::count_after(const Change& last) const {
+std::function<void()> WritePath::prelude_of(const Flight& flight) const {
+  return flight.count ? ledger_.tally().write_of(flight.count) : nullptr;
+}
+
+Tally::SharedCount WritePath::count_after(const Change& last, bool with_pages) const {
   if (last.state == State::kAlone || last.write == WriteId{}) return nullptr;
   Tally::Count count{session_, last.write};
-  if (ledger_.has_saved(held_until_)) {
+  if (with_pages && ledger_.has_saved(held_until_)) {
     const KnownPages& pages = sentry_.pages();
     count.sighting = {{applied_.position, last.write}, pages.untouched_samples(), pages.written()};
   }
@@ -346,6 +372,7 @@ void WritePath::end_batch(const std::optional<Error>& error) {
   note_applied(queue_.all().first(count), !error);
   std::vector<nbd::Ticket> tickets = line_->leave(flight.place);
   for (size_t i = 0; i < count; ++i) tickets.push_back(queue_.take_front().ticket);
+  unsaved_->remove(flight.place);  // If it has failed.
   flying_ -= count;
   ended_ += count;
   answer_all(tickets, error ? &*error : nullptr);
@@ -379,6 +406,7 @@ void WritePath::note_applied(std::span<const Change> changes, bool were_made) {
   const Change& last = changes.back();
   if (last.state == State::kAlone || last.write == WriteId{}) return;
   applied_.write = last.write;
+  rhythm_.note_saved(last.arrived);
   ledger_.intents().note_acknowledged(last.write);
   const Record& record = last.edit.record;
   newest_page_ = were_made && record.kind != RecordKind::kResize ? page_of(record, 0) : Page{};

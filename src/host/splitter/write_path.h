@@ -4,12 +4,17 @@
 // The loop appends each change to the log. Those that are saved go to the primary in batches, several at a
 // time if they do not overlap. The primary's threads answer the writers themselves, so a write may be
 // answered a moment before it has ended here.
+//
+// While the application commits steadily, a batch goes *early*: as soon as its intents are durable, beside
+// the log's round trip. It is neither answered nor read before it is saved. See write_path_early.cc.
 #pragma once
 
 #include "base/util/fifo.h"
 #include "base/util/range_set.h"
+#include "host/splitter/commit_rhythm.h"
 #include "host/splitter/ledger.h"
 #include "host/splitter/sentry.h"
+#include "host/splitter/unsaved_ranges.h"
 #include "protocol/attachment.h"
 
 namespace varve::splitter {
@@ -18,6 +23,15 @@ namespace varve::splitter {
 class WritePath {
  public:
   WritePath(Primary& primary, Ledger& ledger, Sentry& sentry);
+  WritePath(const WritePath&) = delete;
+  WritePath& operator=(const WritePath&) = delete;
+  ~WritePath();
+
+  // For clients, who must see no write that is not saved. Otherwise as Primary's.
+  Task<Bytes> read(Range range);
+  std::shared_ptr<const nbd::Source> source();
+
+  void note_flush() { rhythm_.note_flush(); }
 
   // Returns once it has ended. If the primary fails it, the range is marked dirty and the log is told, before
   // this throws.
@@ -129,28 +143,39 @@ class WritePath {
   // A batch that the primary has. Its changes stay in the queue until it has ended.
   struct Flight {
     std::vector<Edit> edits;
+    uint64_t first = 0;  // So many changes were submitted before it.
     uint64_t place = 0;  // In the line of answers.
     Tally::SharedCount count;
     Promise<> outcome;
   };
 
   void enqueue(Change change);
-  void append(Change& change, std::span<const Change> earlier);
+  void append(Change& change, std::span<const Change> earlier, bool may_be_early);
   Task<> sum_uncompared(size_t count);
   size_t count_ready() const;
   bool is_ready(const Change& change) const;
   Task<> relay(Attachment& log);
   Task<> keep_applying();
-  size_t size_of_next_batch() const;
+  size_t size_of_next_batch(bool is_early) const;
   Task<> prepare_for(size_t count);
+  Task<> note_what_is_alone(std::span<const Change> changes);
+  bool is_note_fresh() const { return runtime().wall_time() <= ledger_.note().saved_at + kNoteLasts; }
   void begin_batch(size_t count, std::exception_ptr failure);
-  Tally::SharedCount count_after(const Change& last) const;
+  Tally::SharedCount count_after(const Change& last, bool with_pages = true) const;
+  std::function<void()> prelude_of(const Flight& flight) const;
   Task<> keep_ending();
   Task<> keep_passing_hung_tally();
   void end_batch(const std::optional<Error>& error);
   void record_failure(std::span<const Edit> edits);
   void note_applied(std::span<const Change> changes, bool were_made);
   void forget_counts();
+
+  bool is_time_for_early() const;
+  bool may_go_early(const Change& change) const;
+  std::span<Change> changes_of(const Flight& flight);
+  Task<> apply_early(Flight& flight);
+  Task<> answer_once_saved(Flight& flight);
+  void abandon_early(const Error& reason);
 
   Primary& primary_;
   Ledger& ledger_;
@@ -165,6 +190,9 @@ class WritePath {
   size_t flying_ = 0;   // The first so many of them are in these:
   std::deque<Flight> flights_;
   std::shared_ptr<AnswerLine> line_ = std::make_shared<AnswerLine>();
+  CommitRhythm rhythm_;
+  std::shared_ptr<UnsavedRanges> unsaved_ = std::make_shared<UnsavedRanges>();
+  std::weak_ptr<const nbd::Source> source_;
   uint64_t submitted_ = 0;
   uint64_t ended_ = 0;
   uint64_t period_ = 0;

@@ -28,16 +28,18 @@ TEST(Finisher, MakesADeadSplittersEditOnlyWhereNoOtherHostCanHaveTheDisk) {
     const auto disk = Descriptor::adopt(::memfd_create("disk", 0), "a disk");
     disk->truncate(8 * kKiB);
     const Bytes content(std::string(8 * kKiB, 'x'));
-    const FinishOrder order{"a disk",
-                            is_device ? std::optional<uint32_t>(512) : std::nullopt,
-                            {{static_cast<uint8_t>(RecordKind::kWrite), {0, content.size()}, false, content}}};
+    const FinishOrder order{
+        "a disk",
+        is_device ? std::optional<uint32_t>(512) : std::nullopt,
+        {{static_cast<uint8_t>(RecordKind::kWrite), {0, content.size()}, false, content}}};
     const auto memory = Descriptor::adopt(::memfd_create("order", 0), "an order");
     memory->write(0, encode_chain(order));
     const auto bell = Descriptor::adopt(::eventfd(0, 0), "a bell");
     const auto desk =
         left_by_dead_splitter([&](int end) { send_packet(end, encode(memory->size()), {disk->number()}); });
-    const auto link = left_by_dead_splitter(
-        [&](int end) { send_packet(end, as_view("desk"), {desk->number(), memory->number(), bell->number()}); });
+    const auto link = left_by_dead_splitter([&](int end) {
+      send_packet(end, as_view("desk"), {desk->number(), memory->number(), bell->number()});
+    });
     const pid_t finisher = ::fork();
     if (finisher == 0) {
       ::dup2(link->number(), STDIN_FILENO);
