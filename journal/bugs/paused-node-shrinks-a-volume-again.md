@@ -1,6 +1,6 @@
 # A paused node shrinks a volume again
 
-**Found by** a model reader, at `97512ea5`. **State:** open.
+**Found by** a model reader, at `97512ea5`. **State:** fixed.
 
 ## How it would show
 
@@ -17,8 +17,15 @@ The order (`src/node/control/volume_operations.cc:218`) has only a size: no dead
 The woken node learns of the takeover from its next save, which takes two calls to etcd, and its order does not wait for that. A rollback's request is fenced by its deadline and by the rollback that it follows.
 This breaks the third invariant in [the design](../../docs/design/control.md#invariants).
 
-## A way to mend it
+## Fix
 
-Save a deadline with the decision, and have the splitter refuse the order after it.
+A deadline was the first idea. But a volume can be shrunk, grown and written within any deadline, and a node that takes over would have had to wait it out before it could say "nothing was changed".
 
-No fix has been tried, and no test has been written. Nothing was run.
+A token needs no clock, and nothing stored. Each attempt draws one, and sends it with the comparisons that it asks for anyway. The splitter remembers the last, forgets it at any resize, and cuts only for an order that has it. So a takeover's first comparison voids the earlier attempt's order.
+A splitter that has restarted has no token, and the job then compares and decides again. A woken node that tries so fails at the save.
+
+Growing had the same fault: a late order to grow to 2 GB cut a volume that had grown to 3. Its order now has a token that no comparison had. An order without one, as 0.5.0's command gives, is taken as before.
+
+## Test
+
+`Job.TheOrderOfAShrinkThatWasTakenOverCutsNothing` gives the paused node's orders itself.

@@ -1,6 +1,6 @@
 # A release puts a guest on a half-filled disk
 
-**Found by** a model reader, at `97512ea5`. **State:** open.
+**Found by** a model reader, at `97512ea5`. **State:** fixed.
 
 ## How it would show
 
@@ -15,8 +15,11 @@ It succeeds. The guest now reads zeros, or the fill's marks, wherever the fill h
 `Move::leave()` (`src/host/service/machine_move.cc:267`) takes every primary to hold its volume, and puts the overlay on it at line 286. Nothing there asks whether the volume is filling, and `Splitter::require_removable()` lets a filling one go.
 [The manual](../../docs/first-write.md#filling-an-empty-disk) says that such a disk must not be used except through the splitter.
 
-## A way to mend it
+## Fix
 
-Refuse before the first overlay, and name `varve wait --filled`. A refusal by `volume remove` would come too late, since the guest has switched by then.
+The splitter's answer to each order names the volumes whose primaries have yet to be filled or checked. `vm release` refuses before it changes anything, and names `varve wait --filled`.
+`vm protect` refuses too where it would put an overlay on such a primary, which it does to a half-released guest. A disk whose check has not ended counts, since only the splitter keeps a reader from its unchecked parts.
 
-No fix has been tried, and no test has been written. Nothing was run.
+## Test
+
+`test_a_guest_stays_on_a_volume_that_is_being_filled`.

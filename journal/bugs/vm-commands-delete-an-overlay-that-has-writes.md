@@ -1,6 +1,6 @@
 # `varve vm` deletes an overlay that has a guest's writes
 
-**Found by** a model reader, at `97512ea5`. **State:** open.
+**Found by** a model reader, at `97512ea5`. **State:** fixed.
 
 An overlay is the only copy of what its guest has written since. `delete_if_unused()` and `free_overlay_path()` (`src/host/vm/disk_mover.cc:63` to `78`) delete any whose path is not, letter for letter, in a chain of a writable disk of the domain.
 
@@ -11,8 +11,19 @@ An overlay is the only copy of what its guest has written since. `delete_if_unus
 
 The second rests on libvirt giving a path back as it was spelt.
 
-## A way to mend it
+## Fix
 
-Compare files, and not their names. Sweep only overlays of targets that the domain still has, and name any other.
+An overlay is deleted only by the step that has just left it, or by the sweep once the guest is wholly on the primary that it was made for. A new overlay takes a name that no file has, and deletes nothing. Whether a domain uses a file is asked of the file, and not of its name.
 
-No fix has been tried, and no test has been written. Nothing was run.
+| How the sweep knows whose an overlay is | Verdict |
+| --- | --- |
+| By the target in its name | Another disk may have taken `vdb` since, and the test does just that |
+| By a mark made before each switch | One more file, and a kill between the mark and the switch leaves it wrong |
+| It does not, and deletes nothing | Each kill would leave a file that nobody dares to delete |
+| By a checksum of the primary's path in its name | Chosen |
+
+Any other overlay of the domain is named in a warning, and that includes what a kill of 0.5.0 left behind. If a user detaches a disk with an overlay, and attaches the file below in its place, the sweep still takes that overlay. The guest has written the file since, so the two no longer fit.
+
+## Test
+
+`test_an_overlay_is_deleted_only_once_its_guest_has_its_writes`.

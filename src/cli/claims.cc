@@ -64,7 +64,9 @@ Claims parse_claims(const std::vector<std::string>& arguments,
   return claims;
 }
 
-void create_missing_files(const Claims& claims, const std::map<std::string, std::string>& paths) {
+std::vector<std::filesystem::path> create_missing_files(const Claims& claims,
+                                                        const std::map<std::string, std::string>& paths) {
+  std::vector<std::filesystem::path> made;
   for (const auto& [volume, path] : paths) {
     const auto names_it = [&](const auto& claim) { return is_in(claim.first, volume); };
     const std::filesystem::path whole = std::filesystem::absolute(path).lexically_normal();
@@ -75,7 +77,9 @@ void create_missing_files(const Claims& claims, const std::map<std::string, std:
       continue;
     Descriptor(whole, O_RDWR | O_CREAT | O_EXCL).sync();
     Descriptor(whole.parent_path(), O_RDONLY | O_DIRECTORY).sync();
+    made.push_back(whole);
   }
+  return made;
 }
 
 Claims claims_for_standby(Claims claims, Timestamp supersedes_until,

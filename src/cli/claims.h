@@ -16,8 +16,9 @@ using Claims = std::map<std::string, std::string>;  // As in SplitterOptions.
 Claims parse_claims(const std::vector<std::string>& arguments,
                     const std::map<std::string, std::string>& paths, bool fills);
 
-// For the volumes that are to be filled.
-void create_missing_files(const Claims& claims, const std::map<std::string, std::string>& paths);
+// For the volumes that are to be filled. Returns the files that it has made.
+std::vector<std::filesystem::path> create_missing_files(const Claims& claims,
+                                                        const std::map<std::string, std::string>& paths);
 
 // What to tell a standby that is asked for these disks. A `--from` or `--supersede` that the state directory
 // has used speaks of a moment that is past, whatever it would mean today.

@@ -61,13 +61,16 @@ splitter::DiskTerms read_terms(const DiskOptions& options, const service::Primar
   return terms;
 }
 
-Task<> prepare_disks(const DiskOptions& options, splitter::DiskTerms terms, service::PrimaryPaths paths,
-                     std::filesystem::path state) {
-  if (options.fill) create_missing_files(terms.claims, paths);
-  if (options.from.empty() && options.supersede.empty()) co_return;
+Task<std::vector<std::filesystem::path>> prepare_disks(const DiskOptions& options, splitter::DiskTerms terms,
+                                                       service::PrimaryPaths paths,
+                                                       std::filesystem::path state) {
+  std::vector<std::filesystem::path> made;
+  if (options.fill) made = create_missing_files(terms.claims, paths);
+  if (options.from.empty() && options.supersede.empty()) co_return made;
   const auto disks = std::views::values(paths);
   const Claims claims = claims_for_standby(terms.claims, terms.supersedes_until, paths, state);
   co_await standby::release_disks({disks.begin(), disks.end()}, claims);
+  co_return made;
 }
 
 }  // namespace varve::cli

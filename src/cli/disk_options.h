@@ -27,8 +27,9 @@ CLI::Option* add_disk_options(CLI::App& command, DiskOptions& options);
 service::PrimaryPaths parse_volumes(const std::vector<std::string>& arguments);
 splitter::DiskTerms read_terms(const DiskOptions& options, const service::PrimaryPaths& paths);
 
-// Makes the files that are to be filled, and takes a standby's disks from it.
-Task<> prepare_disks(const DiskOptions& options, splitter::DiskTerms terms, service::PrimaryPaths paths,
-                     std::filesystem::path state);
+// Makes the files that are to be filled, and takes a standby's disks from it. Returns those files.
+Task<std::vector<std::filesystem::path>> prepare_disks(const DiskOptions& options, splitter::DiskTerms terms,
+                                                       service::PrimaryPaths paths,
+                                                       std::filesystem::path state);
 
 }  // namespace varve::cli

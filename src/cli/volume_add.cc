@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/disk_options.h"
 #include "host/service/volume_door.h"
@@ -25,16 +27,32 @@ void report(Invocation& invocation, const service::VolumeOrder& order, const ser
   invocation.print({{"listen", answer.listen}, {"volumes", volumes}}, fmt::to_string(fmt::join(lines, "\n")));
 }
 
+// A splitter locks the files that it has taken, and sizes them before it serves them.
+void delete_if_untouched(const std::filesystem::path& file) {
+  try {
+    const Descriptor open(file, O_RDWR);
+    open.lock();
+    if (std::error_code ignored; file_size(file, ignored) == 0) std::filesystem::remove(file, ignored);
+  } catch (const Error& error) {
+    spdlog::debug("{} stays: {}", file.string(), error.what());
+  }
+}
+
 Task<> add(Invocation& invocation, const Options& options) {
   const service::PrimaryPaths paths = parse_volumes(options.disks.volumes);
   const splitter::DiskTerms terms = read_terms(options.disks, paths);
   co_await service::give_volume_order(options.state,
                                       {});  // No disk is touched for a splitter that is not there.
-  co_await prepare_disks(options.disks, terms, paths, options.state);
+  const auto made = co_await prepare_disks(options.disks, terms, paths, options.state);
   service::VolumeOrder order{VolumeVerb::kAdd};
   for (const auto& [name, path] : paths) order.volumes[name] = {std::filesystem::absolute(path), terms};
-  const service::VolumeAnswer answer = co_await service::give_volume_order(options.state, order);
-  report(invocation, order, answer, "{} is served on {}.", "{} was served on {} already.");
+  try {
+    const service::VolumeAnswer answer = co_await service::give_volume_order(options.state, order);
+    report(invocation, order, answer, "{} is served on {}.", "{} was served on {} already.");
+  } catch (const Error&) {
+    std::ranges::for_each(made, delete_if_untouched);
+    throw;
+  }
 }
 
 Task<> remove(Invocation& invocation, const Options& options) {
@@ -47,6 +65,13 @@ Task<> remove(Invocation& invocation, const Options& options) {
       throw Error(ErrorCode::kNotFound, "nothing was changed: this splitter does not serve {}", name);
   }
   const service::VolumeAnswer answer = co_await service::give_volume_order(options.state, order);
+  for (const std::string& name : answer.changed) {
+    if (!answer.unfinished.contains(name)) continue;
+    spdlog::warn(
+        "{} had yet to be filled or checked, so it may lack part of {}. Use it only through a splitter: "
+        "`varve volume add` goes on from here",
+        served.at(name).path, name);
+  }
   report(invocation, order, answer,
          "{0} is served no longer. Its group is not protected until it is served again, or an administrator "
          "runs `varve volume retire {0}`.",

@@ -11,7 +11,8 @@ namespace varve {
 
 enum class OrderKind : uint8_t {
   kReport,    // Gives `clients`, and in `bytes` what is still to be copied.
-  kResize,    // To `size`.
+  kResize,    // To `size`. With a `token`, it shrinks only if the last kSettle had that, and no resize
+              // followed.
   kVerify,    // Compares the primary with history. Gives in `bytes` and `ranges` what differs or is damaged.
   kRepair,    // The same, and then copies that to history.
   kRecopy,    // Copies `ranges` to history again, so that they are stored anew. It opens no gap.
@@ -29,7 +30,7 @@ struct Order {
   uint64_t size = 0;
   Position position;
   std::vector<Range> ranges;
-  uint64_t token = 0;  // Of a freeze, of a rollback, or of the comparisons that belong together.
+  uint64_t token = 0;  // Of a freeze, a rollback or a resize, or of the comparisons that belong together.
   uint64_t id = 0;     // Sending an id again asks how that order is going.
   Timestamp deadline;
 };

@@ -10,6 +10,7 @@ import shutil
 import struct
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from pathlib import Path
 
 import pytest
 
@@ -247,6 +248,80 @@ def test_a_guest_can_restart_half_moved(boot):
         guest.restart()
         guest.vm("protect")
         guest.assert_protected()
+
+
+def refuses_the_present(guest):
+    said = guest.lab.varve("bookmark", "create", guest.name, f"b{next(guest.marks)}", expect=None)
+    return said.returncode == 4
+
+
+def test_a_guest_that_writes_above_its_volumes_has_no_points(boot):
+    guest = boot("above", "a.img", "b.img")
+    guest.vm("protect")
+    guest.assert_protected()
+    guest.vm("release", kill_at=1, expect=-9)
+    assert refuses_the_present(guest)
+    last_write(guest.lab.restore("above@latest"))
+    guest.vm("protect")
+    guest.assert_protected()
+
+    layers = ("--diskspec", f"vda,file={guest.folder}/backup,snapshot=external", "--diskspec", "vdb,snapshot=no")
+    guest.libvirt.virsh("snapshot-create-as", "above", "--disk-only", "--no-metadata", *layers)
+    wait_until(lambda: "has left this volume" in guest.trouble(), "the splitter to see the snapshot")
+    wait_until(lambda: refuses_the_present(guest), "a gap")
+    guest.libvirt.virsh("blockcommit", "above", "vda", "--active", "--pivot", "--wait")
+    guest.lab.wait("above", "protected")
+    guest.assert_protected()
+
+    guest.vm("release")
+    assert all(gap["to"] for gap in guest.lab.group("above")["gaps"])
+
+
+def test_a_guest_stays_on_a_volume_that_is_being_filled(make_lab, libvirt):
+    lab = make_lab(set="node.upload_cache=0")
+    guest = Machine(lab, libvirt, "filled", "a.img")
+    libvirt.virsh("destroy", "filled")
+    with guest.disks[0].open("ab") as disk:
+        disk.write(os.urandom(24 * MiB))
+    libvirt.virsh("start", "filled", "--paused")
+    guest.vm("protect")
+    lab.wait("filled", "protected")
+    libvirt.virsh("destroy", "filled")
+    guest.host.stop()
+    lab.wait("filled", "shipped")
+    guest.disks[0].unlink()
+    guest.host.start()
+
+    def order(*words):
+        return lab.varve("volume", *words, "--state", guest.state, config=lab.host_config)
+
+    lab.set_store(bandwidth="1MB/s")
+    order("add", f"filled/filled-vda={guest.disks[0]}", "--from", "filled@latest", "--fill")
+    libvirt.virsh("start", "filled", "--paused")
+    lab.set_store(errors=1)
+    assert "--filled" in guest.vm("release", expect=2).stderr
+    assert libvirt.sources("filled") == guest.volumes()
+    libvirt.virsh("destroy", "filled")
+    assert "may lack part of" in order("remove", "filled/filled-vda").stderr
+
+
+def test_an_overlay_is_deleted_only_once_its_guest_has_its_writes(boot):
+    guest = boot("spared", "a.img", "b.img")
+    guest.vm("protect", kill_at=1, expect=-9)
+    overlay = guest.libvirt.sources("spared")[1]
+    guest.libvirt.virsh("destroy", "spared")
+    guest.libvirt.virsh("detach-disk", "spared", "vdb", "--config")
+    guest.libvirt.virsh("attach-disk", "spared", guest.make_disk("c.img"), "vdb", "--config")
+    guest.libvirt.virsh("start", "spared", "--paused")
+    content = Path(overlay).read_bytes()
+    assert overlay in guest.vm("protect").stderr
+    assert Path(overlay).read_bytes() == content
+
+    guest.vm("release", "--dir", f"{guest.folder}//", kill_at=2, expect=-9)
+    live = [Path(source) for source in guest.libvirt.sources("spared")]
+    assert len(set(guest.folder.glob("*overlay")) - {Path(overlay), *live}) == 1  # The copy's destination.
+    guest.vm("release")
+    assert list(guest.folder.glob("*overlay")) == [Path(overlay)]
 
 
 def test_a_copy_that_was_cut_short_can_be_given_up_and_outlasts_libvirt(boot):

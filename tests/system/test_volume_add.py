@@ -170,6 +170,7 @@ def test_a_groups_from_must_name_all_of_the_splitters_volumes_of_it(shared_lab):
     for volume in host.volumes:
         order("remove", volume)
         assert "would leave mix/b" in order("add", disks[0], "--from", point, "--fill", expect=2).stderr
+        assert not (lab.dir / "new-a").exists()
     order("add", *disks, "--from", point, "--fill")
     lab.wait("mix", "protected")
     assert not any(any(image.read_bytes()) for image in lab.restore("mix@latest").glob("*.img"))

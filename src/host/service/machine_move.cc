@@ -125,12 +125,13 @@ class Move {
   Task<VolumeAnswer> order(VolumeOrder wanted) {
     VolumeAnswer answer = co_await give_volume_order(options_.state, std::move(wanted));
     all_ = own_ = answer.volumes;
+    unfinished_ = answer.unfinished;
     std::erase_if(own_, [&](const auto& entry) { return entry.second.machine.uuid != machine_.uuid; });
     co_return answer;
   }
 
-  Task<> order(VolumeVerb verb, std::vector<std::string> volumes) {
-    VolumeOrder wanted{verb};
+  Task<> order(VolumeVerb verb, std::vector<std::string> volumes, bool ends_gaps = false) {
+    VolumeOrder wanted{.verb = verb, .ends_gaps = ends_gaps};
     for (const std::string& name : volumes) wanted.volumes[name];
     co_await order(std::move(wanted));
   }
@@ -169,6 +170,15 @@ class Move {
     }
     if (disk.job && !vm::is_overlay(disk.top()) && !is_being_converted(disk))
       throw Error(ErrorCode::kUsage, "{} of {} has a block job: wait for that", disk.target, machine_.name);
+  }
+
+  // Only the splitter knows which parts of such a primary are right.
+  void require_finished(const std::string& volume) const {
+    if (!unfinished_.contains(volume)) return;
+    throw Error(
+        ErrorCode::kUsage,
+        "{} stays on {}, whose primary has yet to be filled or checked: run `varve wait {} --filled` first",
+        machine_.name, volume, splitter::VolumeName::parse(volume).group);
   }
 
   void require_protectable(const vm::DomainDisk& disk) const {
@@ -259,8 +269,11 @@ class Move {
 
   // Afterwards each of these has an overlay on its primary.
   Task<> leave_volumes(std::vector<std::string> targets) {
-    for (const std::string& target : targets)
-      co_await mover_->begin_rebase(target, image_at(own_.at(volume_of(domain().disk(target))).path));
+    for (const std::string& target : targets) {
+      const std::string volume = volume_of(domain().disk(target));
+      require_finished(volume);
+      co_await mover_->begin_rebase(target, image_at(own_.at(volume).path));
+    }
     for (const std::string& target : targets) co_await mover_->finish(target);
   }
 
@@ -271,9 +284,18 @@ class Move {
       const std::string volume = volume_of(disk);
       if (!volume.empty() || place_of(disk) != Place::kOutside) require_movable(disk);
       if (place_of(disk) == Place::kOnVolume) on_volumes[disk.target] = image_at(own_.at(volume).path);
-      if (place_of(disk) != Place::kOutside) users[volume] = disk.target;
+      if (place_of(disk) != Place::kOutside) {
+        require_finished(volume);
+        users[volume] = disk.target;
+      }
       require_no_layers_above_volume(disk);
     }
+    // Otherwise the guest has left its volumes at different instants.
+    const bool is_one_moment =
+        on_volumes.size() == users.size() &&
+        std::ranges::none_of(own_, [](const auto& entry) { return entry.second.is_held; });
+    std::vector<std::string> names;
+    for (const auto& [name, volume] : own_) names.push_back(name);
     for (const std::string& target : targets_) {
       const vm::DomainDisk disk = domain().disk(target);
       if (place_of(disk) != Place::kOutside || is_being_converted(disk)) co_await mover_->abort(target);
@@ -281,18 +303,17 @@ class Move {
       if (is_being_converted(disk) && !domain().uses(disk.job->destination.name))
         fs::remove(disk.job->destination.name, ignored);
     }
+    co_await order(VolumeVerb::kHold, names);
     // At one instant, so that the last point is a moment of all of the disks.
     co_await mover_->add_overlays(std::move(on_volumes));
     co_await leave_volumes(targets_in({Place::kOverlayOnVolume}));
     co_await mend_connections();
     std::vector<MovedDisk> disks;
-    std::vector<std::string> names;
     for (const auto& [name, volume] : own_) {
       co_await outlet_->close(name);
-      names.push_back(name);
       disks.push_back({users[name], name, volume.path});
     }
-    co_await order(VolumeVerb::kRemove, std::move(names));
+    co_await order(VolumeVerb::kRemove, std::move(names), is_one_moment);
     const std::vector<std::string> merging = targets_in({Place::kOverlayOnPrimary});
     for (const std::string& target : merging) co_await mover_->begin_merge(target);
     for (const std::string& target : merging) co_await mover_->finish(target);
@@ -330,10 +351,12 @@ class Move {
   }
 
   Task<> sweep() {
-    std::set<fs::path> folders;
-    for (const vm::DomainDisk& disk : domain().disks) folders.insert(mover_->folder_for(disk.top()));
-    for (const auto& [name, volume] : own_) folders.insert(mover_->folder_for(image_at(volume.path)));
-    return mover_->sweep(std::move(folders));
+    std::vector<vm::Image> primaries;
+    for (const vm::DomainDisk& disk : domain().disks) {
+      const std::string volume = volume_of(disk);
+      primaries.push_back(volume.empty() ? disk.top() : image_at(own_.at(volume).path));
+    }
+    return mover_->sweep(std::move(primaries));
   }
 
   Error with_advice(const Error& error) const {
@@ -363,6 +386,7 @@ class Move {
   std::vector<std::string> targets_;
   AddedVolumes all_;                                // The splitter's volumes,
   AddedVolumes own_;                                // and those of them that are this machine's.
+  std::set<std::string> unfinished_;                // As in VolumeAnswer.
   std::map<std::string, std::string> left_behind_;  // By target, as in MovedDisk.
 };
 

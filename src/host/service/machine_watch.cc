@@ -1,5 +1,6 @@
 #include "host/service/machine_watch.h"
 
+#include "host/service/volume_orders.h"
 #include "host/vm/disk_mover.h"
 #include "host/vm/outlet.h"
 #include "host/vm/reconnection.h"
@@ -20,6 +21,24 @@ struct Watched {
   uint64_t connections = 0;  // That its volumes have had. A guest that starts makes some.
 };
 
+std::map<std::string, Watched> survey(Station& station) {
+  std::map<std::string, Watched> machines;
+  for (const auto& [name, volume] : station.list.added) {
+    if (volume.machine.uuid.empty()) continue;
+    Watched& watched = machines[volume.machine.uuid];
+    watched.volumes[name] = volume;
+    if (const splitter::Volume* served = station.volumes->find(name))
+      watched.connections += served->connections();
+  }
+  return machines;
+}
+
+bool is_current(Station& station, const AddedVolumes& volumes) {
+  const auto is_held = [](const auto& entry) { return std::pair(entry.first, entry.second.is_held); };
+  return station.volumes && std::ranges::equal(survey(station)[volumes.begin()->second.machine.uuid].volumes,
+                                               volumes, {}, is_held, is_held);
+}
+
 Troubles for_all(const AddedVolumes& volumes, const std::string& text) {
   Troubles troubles;
   for (const auto& [name, volume] : volumes) troubles[name] = text;
@@ -28,10 +47,7 @@ Troubles for_all(const AddedVolumes& volumes, const std::string& text) {
 
 Troubles judge_domain(const vm::Domain& domain, const AddedVolumes& volumes, std::string_view when) {
   const std::string group = splitter::VolumeName::parse(volumes.begin()->first).group;
-  const bool is_half_moved =
-      std::ranges::any_of(domain.disks, vm::is_overlay, &vm::DomainDisk::top) ||
-      std::ranges::any_of(volumes, [](const auto& entry) { return entry.second.is_held; });
-  if (is_half_moved) {
+  if (std::ranges::any_of(domain.disks, vm::is_overlay, &vm::DomainDisk::top)) {
     return for_all(volumes,
                    fmt::format("the guest {0} is half moved: run `varve vm protect {0} --group {1}`, or "
                                "`varve vm release {0}`",
@@ -53,6 +69,23 @@ Troubles judge_domain(const vm::Domain& domain, const AddedVolumes& volumes, std
   return troubles;
 }
 
+// A volume below another image lacks the guest's writes, and is torn while that image is merged into it. So
+// they are all held from then, until the guest writes each of them directly.
+Task<> hold_while_covered(Station& station, const vm::Domain& domain, const AddedVolumes& volumes) {
+  size_t written = 0;
+  bool is_covered = false;
+  for (const vm::DomainDisk& disk : domain.disks) {
+    for (const vm::Image& image : disk.chain) {
+      if (!volumes.contains(vm::volume_behind(image))) continue;
+      written += &image == &disk.top() ? 1 : 0;
+      is_covered = is_covered || &image != &disk.top();
+    }
+  }
+  const auto is_right = [&](const auto& entry) { return entry.second.is_held == is_covered; };
+  if ((is_covered || written == volumes.size()) && !std::ranges::all_of(volumes, is_right))
+    co_await hold_volumes(station, volumes, is_covered);
+}
+
 // It changes when a guest has started, or one of its disks has moved. Empty if none needs our connections.
 std::string sign_connections(const vm::Domain& domain, uint64_t connections) {
   std::string layers;
@@ -67,11 +100,11 @@ std::string sign_connections(const vm::Domain& domain, uint64_t connections) {
 }
 
 // Nothing while a command is at work on it. `mended` is the signature at the last look.
-Task<std::optional<Troubles>> look_at(Watched watched, std::filesystem::path state, std::string& mended) {
+Task<std::optional<Troubles>> look_at(Watched watched, Station& station, std::string& mended) {
   const AddedVolumes& volumes = watched.volumes;
   const Machine& machine = volumes.begin()->second.machine;
   vm::LibvirtDomain libvirt(machine.libvirt, machine.uuid);
-  if (!co_await libvirt.try_to_lock(state)) co_return std::nullopt;
+  if (!co_await libvirt.try_to_lock(station.options.state)) co_return std::nullopt;
   std::optional<vm::Domain> live;
   std::exception_ptr failure;
   try {
@@ -86,6 +119,8 @@ Task<std::optional<Troubles>> look_at(Watched watched, std::filesystem::path sta
                                   "remove the volume",
                                   machine.name));
   }
+  // Under the lock, and only for the volumes as they are: a command may have ended just before the look.
+  if (is_current(station, volumes)) co_await hold_while_covered(station, *live, volumes);
   const std::string signature = sign_connections(*live, watched.connections);
   if (live->is_running && signature != mended) {
     std::set<std::string> exports;
@@ -106,7 +141,7 @@ class MachineWatch {
   Task<> run() {
     for (;; co_await sleep_for(kTick)) {
       if (!station_.volumes) continue;  // A successor is trying to take over.
-      const std::map<std::string, Watched> machines = survey();
+      const std::map<std::string, Watched> machines = survey(station_);
       std::erase_if(looks_, [&](const auto& entry) { return !machines.contains(entry.first); });
       period_ = std::max(kLeastPeriod, static_cast<int64_t>(machines.size()) * kPeriodForEach);
       for (const auto& [uuid, watched] : machines) {
@@ -127,31 +162,12 @@ class MachineWatch {
     Scope task;
   };
 
-  std::map<std::string, Watched> survey() const {
-    std::map<std::string, Watched> machines;
-    for (const auto& [name, volume] : station_.list.added) {
-      if (volume.machine.uuid.empty()) continue;
-      Watched& watched = machines[volume.machine.uuid];
-      watched.volumes[name] = volume;
-      if (const splitter::Volume* served = station_.volumes->find(name))
-        watched.connections += served->connections();
-    }
-    return machines;
-  }
-
-  bool is_current(const AddedVolumes& volumes) const {
-    const auto is_held = [](const auto& entry) { return std::pair(entry.first, entry.second.is_held); };
-    return std::ranges::equal(survey()[volumes.begin()->second.machine.uuid].volumes, volumes, {}, is_held,
-                              is_held);
-  }
-
   Task<> take(Look& look, Watched watched) {
     const auto turn = co_await looking_.acquire();
     const Machine machine = watched.volumes.begin()->second.machine;
     std::optional<Troubles> troubles;
     try {
-      troubles =
-          co_await with_timeout(kLookLimit, "it", look_at(watched, station_.options.state, look.mended));
+      troubles = co_await with_timeout(kLookLimit, "it", look_at(watched, station_, look.mended));
       look.failing_since.reset();
       if (!troubles) co_return;
       look.connections = watched.connections;
@@ -164,9 +180,7 @@ class MachineWatch {
       troubles = for_all(watched.volumes,
                          fmt::format("the guest {} cannot be watched: {}", machine.name, error.what()));
     }
-    if (!station_.volumes) co_return;
-    // A command may have ended just before the look.
-    if (!is_current(watched.volumes)) {
+    if (!is_current(station_, watched.volumes)) {
       look.due = now();
       co_return;
     }

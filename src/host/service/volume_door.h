@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/io/descriptor.h"
 #include "base/util/error.h"
@@ -17,6 +18,8 @@ enum class VolumeVerb : uint8_t { kList, kAdd, kRemove, kHold, kLetGo };
 struct VolumeOrder {
   VolumeVerb verb = VolumeVerb::kList;
   AddedVolumes volumes;  // Only kAdd needs more than their names. kList checks that their groups exist.
+  bool ends_gaps =
+      false;  // For kRemove: held volumes are one moment of their guest, so they stop as a point.
 };
 
 struct VolumeAnswer {
@@ -25,6 +28,8 @@ struct VolumeAnswer {
   std::string listen;                // As in nbd::ServerOptions, with an absolute path.
   AddedVolumes volumes;              // All that it has now, those of its command line too.
   std::vector<std::string> changed;  // Those of the order that were not so already.
+  std::set<std::string>
+      unfinished;  // Those whose primaries had yet to be filled or checked, before the order.
 };
 
 using CarryOut = std::function<Task<VolumeAnswer>(VolumeOrder)>;

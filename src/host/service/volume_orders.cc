@@ -13,6 +13,7 @@ using splitter::VolumeName;
 
 constexpr Duration kClusterPatience = 10s;
 constexpr Duration kTimeToOpen = 15s;
+constexpr Duration kTimeToEndGap = 60s;
 constexpr Duration kTimeToHangUp = 1s;  // For a client that has just gone to be missed.
 constexpr Duration kBetweenLooks = 5ms;
 
@@ -23,16 +24,16 @@ Task<> change_list(Station& station, VolumeList list) {
   station.name_volumes();
 }
 
-Task<> require_group(ClusterClient& cluster, std::string name) {
+Task<VolumeView> describe_in_log(ClusterClient& cluster, std::string name) {
   const VolumeName parts = VolumeName::parse(name);
   const DescribeVolumeRequest request{.volume = parts.volume, .needs_etcd = true};
-  co_await cluster.call_leader(parts.group, request, kClusterPatience);
+  co_return co_await cluster.call_leader(parts.group, request, kClusterPatience);
 }
 
 Task<> require_groups(ClusterClient& cluster, const AddedVolumes& volumes) {
   for (const auto& [name, volume] : volumes) {
     try {
-      co_await require_group(cluster, name);
+      co_await describe_in_log(cluster, name);
     } catch (const Error& error) {
       throw Error(error.code(), "nothing was changed: cannot protect {}: {}", name, error.what());
     }
@@ -41,6 +42,25 @@ Task<> require_groups(ClusterClient& cluster, const AddedVolumes& volumes) {
 
 bool is_in_service(Station& station, const std::string& name) {
   return station.volumes->find(name) != nullptr && !station.volumes->failure_of(name);
+}
+
+bool is_logged(Station& station, const std::string& name) {
+  const splitter::Volume* volume = station.volumes->find(name);
+  return volume != nullptr && volume->served_in().value_or(GroupId{}) != GroupId{};
+}
+
+// Of one that is not served, only how it was added is known.
+bool is_unfinished(Station& station, const std::string& name) {
+  const splitter::Volume* volume = station.volumes->find(name);
+  return volume != nullptr ? volume->is_unfinished() : station.terms_of(name).fills;
+}
+
+// A gap that stays open costs the group's other volumes their points, until this one is retired.
+Task<> end_gap(splitter::Protection& protection) {
+  protection.hold(false);
+  const Instant end = now() + kTimeToEndGap;
+  while (protection.is_mirrored() && !protection.is_protected() && now() < end)
+    co_await sleep_for(kBetweenLooks);
 }
 
 // Another program may then have it, unless a call to its disk hangs.
@@ -56,8 +76,8 @@ Task<> close_primary(Station& station, std::string name) {
 }
 
 // It stays in the list.
-Task<> stop_serving(Station& station, std::string name) {
-  if (const splitter::Volume* volume = station.volumes->find(name)) {
+Task<> stop_serving(Station& station, std::string name, bool ends_gap = false) {
+  if (splitter::Volume* volume = station.volumes->find(name)) {
     const auto is_in_use = [&] {
       return volume->has_clients() || station.server->exports_in_use().contains(name);
     };
@@ -66,6 +86,7 @@ Task<> stop_serving(Station& station, std::string name) {
     }
     station.volumes->require_removable(name);
     station.server->remove_export(name);
+    if (ends_gap) co_await end_gap(volume->protection());
     co_await station.volumes->remove(name);
   }
   co_await close_primary(station, name);
@@ -200,19 +221,17 @@ class Addition {
   std::vector<std::string> news_;
 };
 
-Task<bool> remove_volume(Station& station, std::string name) {
+Task<bool> remove_volume(Station& station, std::string name, bool ends_gap) {
   const auto turn = co_await station.changing.acquire();
   if (!station.options.paths.contains(name)) co_return false;
   // A log that had not heard of the stop would go on waiting for this host.
-  const splitter::Volume* volume = station.volumes->find(name);
   try {
-    if (volume != nullptr && volume->served_in().value_or(GroupId{}) != GroupId{})
-      co_await require_group(station.cluster, name);
+    if (is_logged(station, name)) co_await describe_in_log(station.cluster, name);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable)
       throw Error(error.code(), "{} stays, since the cluster cannot be told: {}", name, error.what());
   }
-  co_await stop_serving(station, name);
+  co_await stop_serving(station, name, ends_gap);
   VolumeList list = station.list;
   list.added.erase(name);
   if (station.command_line.contains(name)) list.removed[name] = station.command_line.at(name);
@@ -225,30 +244,35 @@ Task<bool> remove_volume(Station& station, std::string name) {
   co_return true;
 }
 
-Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
-  const auto turn = co_await station.changing.acquire();
-  VolumeList list = station.list;
-  for (const auto& [name, volume] : volumes) {
-    if (!list.added.contains(name) || !is_in_service(station, name))
-      throw Error(ErrorCode::kFailed, "the splitter does not serve {}: see `varve host list`", name);
-    list.added.at(name).is_held = is_held;
+// Until then the log would take the volume for an idle one.
+Task<> wait_for_gap(Station& station, std::string name) {
+  for (const Instant end = now() + kTimeToOpen; station.volumes && is_logged(station, name);
+       co_await sleep_for(kBetweenLooks)) {
+    const VolumeView view = co_await describe_in_log(station.cluster, name);
+    if (view.state.phase != VolumePhase::kProtected) co_return;
+    if (now() > end) throw Error(ErrorCode::kUnavailable, "the cluster has not saved that {} is held", name);
   }
-  co_await change_list(station, std::move(list));
-  for (const auto& [name, volume] : volumes) station.volumes->find(name)->protection().hold(is_held);
 }
 
 Task<VolumeAnswer> carry_out(Station& station, std::set<std::string>& removed, VolumeOrder order) {
   VolumeAnswer answer;
+  while (!station.volumes) co_await sleep_for(kBetweenLooks);  // A successor is trying to take over.
+  for (const auto& [name, path] : station.options.paths) {
+    if (is_unfinished(station, name)) answer.unfinished.insert(name);
+  }
   if (order.verb == VolumeVerb::kAdd) {
     require_whole_group(station, order.volumes, removed);
     answer.changed = co_await Addition(station, std::move(order.volumes)).run();
   } else if (order.verb == VolumeVerb::kRemove) {
     for (const auto& [name, volume] : order.volumes) {
-      if (co_await remove_volume(station, name)) answer.changed.push_back(name);
+      if (co_await remove_volume(station, name, order.ends_gaps)) answer.changed.push_back(name);
     }
     removed.insert(answer.changed.begin(), answer.changed.end());
-  } else if (order.verb == VolumeVerb::kHold || order.verb == VolumeVerb::kLetGo) {
-    co_await hold_volumes(station, std::move(order.volumes), order.verb == VolumeVerb::kHold);
+  } else if (order.verb == VolumeVerb::kHold) {
+    co_await hold_volumes(station, order.volumes, true);
+    for (const auto& [name, volume] : order.volumes) co_await wait_for_gap(station, name);
+  } else if (order.verb == VolumeVerb::kLetGo) {
+    co_await hold_volumes(station, std::move(order.volumes), false);
   } else if (order.verb == VolumeVerb::kList) {
     co_await require_groups(station.cluster, order.volumes);
   } else {
@@ -265,6 +289,20 @@ Task<VolumeAnswer> carry_out(Station& station, std::set<std::string>& removed, V
 }
 
 }  // namespace
+
+Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
+  const auto turn = co_await station.changing.acquire();
+  VolumeList list = station.list;
+  for (const auto& [name, volume] : volumes) {
+    if (!list.added.contains(name) || !(is_held || is_in_service(station, name)))
+      throw Error(ErrorCode::kFailed, "the splitter does not serve {}: see `varve host list`", name);
+    list.added.at(name).is_held = is_held;
+  }
+  co_await change_list(station, std::move(list));
+  for (const auto& [name, volume] : volumes) {
+    if (is_in_service(station, name)) station.volumes->find(name)->protection().hold(is_held);
+  }
+}
 
 Task<> take_volume_orders(Station& station) {
   for (const auto& [name, path] : station.list.removed) {

@@ -11,4 +11,7 @@ namespace varve::service {
 // Runs until it is cancelled, which must be before the station stops.
 Task<> take_volume_orders(Station& station);
 
+// Sets AddedVolume::is_held of these.
+Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held);
+
 }  // namespace varve::service

@@ -64,6 +64,11 @@ void Volume::require_service() const {
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
 }
 
+bool Volume::is_unfinished() const {
+  const OriginStage stage = replica_.origin.stage();
+  return stage != OriginStage::kEnded && stage != OriginStage::kAbandoned;
+}
+
 void Volume::require_no_clients(std::string_view action) const {
   if (clients_ > 0)
     throw Error(ErrorCode::kFailed, "cannot {} it while a client is connected: disconnect it first", action);
@@ -121,7 +126,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       if (const std::optional<Range> wrong = replica_.origin.first_difference()) status.ranges = {*wrong};
       co_return;
     case OrderKind::kResize:
-      co_return co_await resize(order.size);
+      co_return co_await resize(order);
     case OrderKind::kVerify:
     case OrderKind::kRepair:
       co_return co_await verify_whole(order, status);
@@ -133,6 +138,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_await rollback_.promise(order);
       co_return co_await rechecker_.settle_doubt(status);  // Only what history knows of is put back.
     case OrderKind::kSettle:
+      if (order.token != 0) may_shrink_ = order.token;
       co_return co_await rechecker_.rule_out_writers(status);
     case OrderKind::kRelease:
       co_return co_await rollback_.release(order.token);
@@ -154,17 +160,21 @@ Task<> Volume::verify_whole(const Order& order, OrderStatus& status) {
   if (repair) replica_.end_recheck();
 }
 
-Task<> Volume::resize(uint64_t size) {
+Task<> Volume::resize(const Order& order) {
   const auto turn = co_await reshaping_.acquire();
   rollback_.require_none();
-  shrinking_ = size < this->size();
+  const bool shrinks = order.size < size();
+  if (shrinks && order.token != 0 && order.token != may_shrink_)
+    throw Error(ErrorCode::kFenced, "nothing was changed: it has been resized since this was planned");
+  shrinking_ = shrinks;
   const Defer done([this] { shrinking_ = false; });
   if (shrinking_) require_no_clients("shrink");
-  co_await change_size(size);
+  co_await change_size(order.size);
 }
 
 Task<> Volume::change_size(uint64_t size) {
   if (size == this->size()) co_return;
+  may_shrink_ = 0;
   if (size > kMaxVolumeSize)
     throw Error(ErrorCode::kUsage, "a volume holds at most {} bytes", kMaxVolumeSize);
   const Range data = co_await find_data(replica_.primary, co_await replica_.primary.prepare_resize(size));

@@ -28,6 +28,8 @@ class Volume : public nbd::Export {
   bool has_ended() const { return protection_.has_ended(); }
   std::string trouble() const { return replica_.trouble(); }
   bool is_protected() const { return protection_.is_protected(); }
+  // Its primary has yet to be filled or checked, so it is right only as this serves it.
+  bool is_unfinished() const;
   bool has_clients() const { return clients_ > 0; }
   uint64_t connections() const { return connections_; }  // So far.
   void note_machine_trouble(std::string text) { replica_.note_trouble(Trouble::kMachine, std::move(text)); }
@@ -60,7 +62,7 @@ class Volume : public nbd::Export {
  private:
   void require_no_clients(std::string_view action) const;
   Task<> verify_whole(const Order& order, OrderStatus& status);
-  Task<> resize(uint64_t size);
+  Task<> resize(const Order& order);
   Task<> change_size(uint64_t size);
   Task<> wait_out_gap();
 
@@ -70,7 +72,8 @@ class Volume : public nbd::Export {
   uint32_t clients_ = 0;
   uint64_t connections_ = 0;
   bool shrinking_ = false;
-  Semaphore reshaping_{1};  // Held by a resize or a rollback.
+  uint64_t may_shrink_ = 0;  // The token of the last kSettle, unless a resize has begun since.
+  Semaphore reshaping_{1};   // Held by a resize or a rollback.
   Rollback rollback_;
   Rechecker rechecker_{replica_, protection_};
   OriginWork origin_work_{replica_, protection_};

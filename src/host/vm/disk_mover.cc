@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/runtime/scope.h"
 #include "base/util/units.h"
 
@@ -59,15 +61,15 @@ Task<uint64_t> DiskMover::size_of(std::string target) {
   co_return std::strtoull(facts.c_str() + digits, nullptr, 10);
 }
 
-// A file of that name which neither definition has is from a step that was cut short.
-Task<std::string> DiskMover::free_overlay_path(std::string target, fs::path folder) {
-  const Domain stored = co_await libvirt_.describe_stored();
+// A target's name would not do, since another disk may take it.
+std::string DiskMover::overlay_stem(const Image& primary) const {
+  return fmt::format("{}-{:016x}.", domain_.uuid, checksum(as_view(primary.name)));
+}
+
+std::string DiskMover::free_overlay_path(const Image& primary, const fs::path& folder) const {
   for (int number = 1;; ++number) {
-    const std::string path = folder / fmt::format("{}-{}.{}{}", domain_.uuid, target, number, kOverlaySuffix);
-    if (domain_.uses(path) || stored.uses(path)) continue;
-    std::error_code ignored;
-    fs::remove(path, ignored);
-    co_return path;
+    const fs::path path = folder / fmt::format("{}{}{}", overlay_stem(primary), number, kOverlaySuffix);
+    if (std::error_code ignored; !fs::exists(path, ignored) && !domain_.uses(path)) return path;
   }
 }
 
@@ -80,8 +82,7 @@ Task<> DiskMover::delete_if_unused(Image image) {
 Task<> DiskMover::add_overlays(std::map<std::string, Image> disks) {
   if (disks.empty()) co_return;
   std::map<std::string, std::string> paths;
-  for (const auto& [target, image] : disks)
-    paths[target] = co_await free_overlay_path(target, folder_for(image));
+  for (const auto& [target, image] : disks) paths[target] = free_overlay_path(image, folder_for(image));
   Words words{"--disk-only", "--atomic", "--no-metadata", "--xmlfile"};
   co_await libvirt_.virsh_with_file("snapshot-create", std::move(words), describe_overlays(domain_, paths));
   co_await refresh();
@@ -103,7 +104,7 @@ Task<> DiskMover::begin_copy(std::string target, std::vector<Image> destination)
 Task<> DiskMover::begin_rebase(std::string target, Image image) {
   co_await abort(target);
   const fs::path folder = fs::path(domain_.disk(target).top().name).parent_path();
-  const std::string path = co_await free_overlay_path(target, folder);
+  const std::string path = free_overlay_path(image, folder);
   const uint64_t size = co_await size_of(target);
   Descriptor(path, O_WRONLY | O_CREAT | O_EXCL).sync();  // For its owner alone.
   Descriptor(folder, O_RDONLY | O_DIRECTORY).sync();
@@ -191,12 +192,22 @@ Task<> DiskMover::settle() {
   }
 }
 
-Task<> DiskMover::sweep(std::set<fs::path> folders) {
+Task<> DiskMover::sweep(std::vector<Image> primaries) {
+  std::set<fs::path> folders;
+  for (const Image& primary : primaries) folders.insert(folder_for(primary));
   for (const fs::path& folder : folders) {
     std::error_code error;
     for (fs::directory_iterator next(folder, error), end; !error && next != end; next.increment(error)) {
-      if (next->path().filename().string().starts_with(domain_.uuid))
-        co_await delete_if_unused({"file", "qcow2", next->path()});
+      const Image file{"file", "qcow2", next->path()};
+      const std::string name = next->path().filename();
+      const auto is_its = [&](const Image& primary) { return name.starts_with(overlay_stem(primary)); };
+      if (std::ranges::any_of(primaries, is_its)) {
+        co_await delete_if_unused(file);
+      } else if (is_overlay(file) && name.starts_with(domain_.uuid) && !domain_.uses(file.name)) {
+        spdlog::warn(
+            "{} stays, though {} does not use it: if its disk was detached, only it has the last writes",
+            file.name, domain_.name);
+      }
     }
   }
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <set>
 
 #include "host/vm/libvirt.h"
 
@@ -24,8 +23,7 @@ class DiskMover {
   std::filesystem::path folder_for(const Image& image) const;
   Task<uint64_t> size_of(std::string target);
 
-  // Gives these disks overlays, all at one instant of the guest. Each names the image that its own lies
-  // beside.
+  // Gives these disks overlays, all at one instant of the guest. Each names its primary.
   Task<> add_overlays(std::map<std::string, Image> disks);
 
   // Begins to copy a disk to `destination`, unless that is under way. If it has an overlay only that is
@@ -47,8 +45,10 @@ class DiskMover {
   // Waits for the jobs that an earlier command has told to end, and takes its limits off.
   Task<> settle();
 
-  // Deletes the domain's overlays in these folders that a command which was cut short has left behind.
-  Task<> sweep(std::set<std::filesystem::path> folders);
+  // Deletes the overlays that a command which was cut short has left behind, of these primaries alone: the
+  // guest has their writes. One of a disk that was detached may be the only copy of some, so it is only
+  // named.
+  Task<> sweep(std::vector<Image> primaries);
 
  private:
   Task<> refresh();
@@ -58,7 +58,8 @@ class DiskMover {
                   std::function<bool(const BlockJob&)> is_there);  // Or the job has ended.
   Task<> delete_if_unused(Image image);
   Task<> wait_until_job_has_ended(std::string target);
-  Task<std::string> free_overlay_path(std::string target, std::filesystem::path folder);
+  std::string overlay_stem(const Image& primary) const;
+  std::string free_overlay_path(const Image& primary, const std::filesystem::path& folder) const;
 
   LibvirtDomain& libvirt_;
   Domain domain_;

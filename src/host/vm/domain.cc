@@ -1,6 +1,7 @@
 #include "host/vm/domain.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -88,9 +89,12 @@ const DomainDisk& Domain::disk(const std::string& target) const {
 }
 
 bool Domain::uses(const std::string& path) const {
+  const auto is_it = [&](const Image& image) {
+    std::error_code ignored;
+    return image.name == path || std::filesystem::equivalent(image.name, path, ignored);
+  };
   return std::ranges::any_of(disks, [&](const DomainDisk& each) {
-    return std::ranges::count(each.chain, path, &Image::name) > 0 ||
-           (each.job && each.job->destination.name == path);
+    return std::ranges::any_of(each.chain, is_it) || (each.job && is_it(each.job->destination));
   });
 }
 

@@ -49,7 +49,7 @@ struct Domain {
 
   // Throws kNotFound.
   const DomainDisk& disk(const std::string& target) const;
-  bool uses(const std::string& path) const;
+  bool uses(const std::string& path) const;  // Under any name.
 };
 
 // Throws kFailed.

@@ -80,7 +80,7 @@ Task<> read_back(Context& context, RunningJob& job) {
 }
 
 // The primary may have the only copy of what another program has written.
-Task<> await_comparison(Context& context, RunningJob& job) {
+Task<> await_comparison(Context& context, RunningJob& job, uint64_t token) {
   const std::string group = job.record().group;
   const std::string volume = job.record().shrink->volume;
   const auto show = [&](const OrderStatus& status) {
@@ -89,7 +89,8 @@ Task<> await_comparison(Context& context, RunningJob& job) {
                          group, volume));
     job.show("Comparing", status.progress, status.total);
   };
-  co_await give_order(context.cluster, group, volume, {.kind = OrderKind::kSettle}, kOrderPatience, show);
+  co_await give_order(context.cluster, group, volume, {.kind = OrderKind::kSettle, .token = token},
+                      kOrderPatience, show);
 }
 
 // Returns false if it has the new size already.
@@ -180,7 +181,9 @@ Task<Done> act(Context& context, GrowVolume op, Done) {
   if (op.size < (co_await find_attached(context, op.group, op.volume)).state.size)
     throw Error(ErrorCode::kFailed, "nothing was changed: {}/{} is larger than that by now", op.group,
                 op.volume);
-  co_await give_order(context.cluster, op.group, op.volume, {.kind = OrderKind::kResize, .size = op.size});
+  // No kSettle has this token, so the order cuts nothing off if it comes late.
+  const Order order{.kind = OrderKind::kResize, .size = op.size, .token = runtime().random() | 1};
+  co_await give_order(context.cluster, op.group, op.volume, order);
   co_return Done{};
 }
 
@@ -207,16 +210,24 @@ Task<JobRecord> act(Context& context, ShrinkVolume op, ShrinkBasis basis) {
 Task<> run_shrink(Context& context, RunningJob& job) {
   const JobRecord& record = job.record();
   if (!co_await needs_shrinking(context, record)) co_return;
-  co_await await_comparison(context, job);
+  // The first comparison voids the order of an earlier attempt, whose node may only be paused.
+  const Order order{.kind = OrderKind::kResize, .size = record.shrink->size, .token = runtime().random() | 1};
+  co_await await_comparison(context, job, order.token);
   co_await read_back(context, job);
-  co_await await_comparison(context, job);
-  co_await require_lasting_present(context.node.own, record.group,
-                                   kDangerOfShrinking);  // Those may take long.
-  if (!co_await needs_shrinking(context, record)) co_return;
-  co_await job.decide();
-  job.show("Shrinking");
-  const Order order{.kind = OrderKind::kResize, .size = record.shrink->size};
-  co_await give_order(context.cluster, record.group, record.shrink->volume, order);
+  while (true) {
+    co_await await_comparison(context, job, order.token);
+    co_await require_lasting_present(context.node.own, record.group,
+                                     kDangerOfShrinking);  // Those may take long.
+    if (!co_await needs_shrinking(context, record)) co_return;
+    co_await job.decide();
+    job.show("Shrinking");
+    try {
+      co_await give_order(context.cluster, record.group, record.shrink->volume, order);
+      co_return;
+    } catch (const Error& error) {  // A splitter that has restarted has forgotten the token.
+      if (error.code() != ErrorCode::kFenced) throw;
+    }
+  }
 }
 
 Task<Plan<ReassignVolume>> plan(Context& context, ReassignVolume op) {

@@ -226,6 +226,25 @@ TEST(Job, AShrinkGoesOnWhenItsNodeDies) {
   });
 }
 
+TEST(Job, TheOrderOfAShrinkThatWasTakenOverCutsNothing) {
+  with_scene([](Scene& scene) -> Task<> {
+    Estate& estate = scene.estate;
+    const uint64_t size = scene.bad.at("v").size();
+    const ShrinkVolume op{"g", "v", 64 * kKiB, scene.op.ticket};
+    const Order late{.kind = OrderKind::kResize, .size = op.size, .token = 5};
+    co_await estate.order({.kind = OrderKind::kSettle, .token = late.token});
+    co_await scene.client.act(op, (co_await scene.client.plan(op)).basis);
+    EXPECT_EQ((co_await scene.ended()).phase, JobPhase::kSucceeded);
+    co_await scene.client.act(GrowVolume{"g", "v", size});
+    EXPECT_EQ(co_await failure_of(estate.order(late)), ErrorCode::kFenced);
+
+    co_await estate.order({.kind = OrderKind::kSettle, .token = late.token});
+    co_await scene.client.act(GrowVolume{"g", "v", 2 * size});
+    EXPECT_EQ(co_await failure_of(estate.order(late)), ErrorCode::kFenced);
+    EXPECT_EQ(scene.hosts.one.primary->content().size(), 2 * size);
+  });
+}
+
 TEST(Delegation, OnlyANodeActsForOthersAndThenHasOnlyTheirRights) {
   splitter::simulate(
       [](Estate& estate) -> Task<> {
