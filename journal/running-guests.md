@@ -64,3 +64,5 @@ The log needed nothing new. A volume has no point until its splitter says that i
 ## No record of the move
 
 A file of steps would have to agree with libvirt's own state after a kill between any two. The commands read that state instead. A disk is in one of four places, each of which has a next step in both directions.
+
+Three ways to lose or mislabel a moving guest's writes were found later, and changed when volumes are held and overlays deleted: [a half-released guest](bugs/half-released-guest-has-exact-points.md), [a half-filled disk](bugs/release-puts-a-guest-on-a-half-filled-disk.md) and [a detached one](bugs/vm-commands-delete-an-overlay-that-has-writes.md).

@@ -14,10 +14,15 @@ PolicyChange add_policy_options(CLI::App& command) {
   const auto typed = std::make_shared<Typed>();
   add_duration(command, "--keep-all", typed->policy.keep_all, "Keep every write for this long");
   command
-      .add_option("--keep", typed->keep, "Then keep a point EVERY so often, FOR so long; or none. Repeatable")
+      .add_option("--keep", typed->keep,
+                  "Then keep a point EVERY so often, or the last of each day, week, month or year, FOR so "
+                  "long; or none. Repeatable")
       ->type_name("EVERY:FOR")
       ->default_str("1h:30d")
       ->allow_extra_args(false);
+  command.add_option("--time-zone", typed->policy.time_zone, "Where those days, weeks, months and years end")
+      ->type_name("ZONE")
+      ->capture_default_str();
   command
       .add_option("--on-overload", typed->on_overload, "When journals fill: slow the hosts, or record a gap")
       ->check(CLI::IsMember({"slow", "gap"}))
@@ -32,6 +37,7 @@ PolicyChange add_policy_options(CLI::App& command) {
     const GroupPolicy before = policy;
     if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
     if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
+    if (command.count("--time-zone") > 0) policy.time_zone = typed->policy.time_zone;
     if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
     if (command.count("--copies") > 0) policy.copies = typed->policy.copies;
     if (command.count("--bookmark-every") > 0) policy.bookmark_every = typed->policy.bookmark_every;

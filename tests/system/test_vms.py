@@ -265,7 +265,12 @@ def test_a_guest_that_writes_above_its_volumes_has_no_points(boot):
     guest.vm("protect")
     guest.assert_protected()
 
-    layers = ("--diskspec", f"vda,file={guest.folder}/backup,snapshot=external", "--diskspec", "vdb,snapshot=no")
+    layers = (
+        "--diskspec",
+        f"vda,file={guest.folder}/backup,snapshot=external",
+        "--diskspec",
+        "vdb,snapshot=no",
+    )
     guest.libvirt.virsh("snapshot-create-as", "above", "--disk-only", "--no-metadata", *layers)
     wait_until(lambda: "has left this volume" in guest.trouble(), "the splitter to see the snapshot")
     wait_until(lambda: refuses_the_present(guest), "a gap")
@@ -291,14 +296,15 @@ def test_a_guest_stays_on_a_volume_that_is_being_filled(make_lab, libvirt):
     lab.wait("filled", "shipped")
     guest.disks[0].unlink()
     guest.host.start()
+    wait_until(lambda: "cannot protect" in guest.host.log.read_text(), "its volume to fail")
 
     def order(*words):
         return lab.varve("volume", *words, "--state", guest.state, config=lab.host_config)
 
     lab.set_store(bandwidth="1MB/s")
     order("add", f"filled/filled-vda={guest.disks[0]}", "--from", "filled@latest", "--fill")
-    libvirt.virsh("start", "filled", "--paused")
     lab.set_store(errors=1)
+    libvirt.virsh("start", "filled", "--paused")
     assert "--filled" in guest.vm("release", expect=2).stderr
     assert libvirt.sources("filled") == guest.volumes()
     libvirt.virsh("destroy", "filled")

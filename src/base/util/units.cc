@@ -39,6 +39,8 @@ constexpr auto kTimeUnits = std::to_array<Unit>({{"d", 86400 * kSecond},
                                                  {"ms", 1'000'000},
                                                  {"us", 1000},
                                                  {"ns", 1}});
+// Their mean lengths. Only a whole number of them is printed so.
+constexpr auto kLongUnits = std::to_array<Unit>({{"y", 31'556'952 * kSecond}, {"mo", 2'629'746 * kSecond}});
 constexpr auto kTimeAliases =
     std::to_array<Unit>({{"w", 604800 * kSecond}, {"min", 60 * kSecond}, {"sec", kSecond}});
 
@@ -55,7 +57,8 @@ Wide scaled(const std::string& whole, const std::string& decimals, uint64_t scal
 }
 
 std::optional<uint64_t> time_scale(std::string_view name) {
-  for (const auto units : {std::span<const Unit>(kTimeUnits), std::span<const Unit>(kTimeAliases)}) {
+  for (const auto units : {std::span<const Unit>(kTimeUnits), std::span<const Unit>(kTimeAliases),
+                           std::span<const Unit>(kLongUnits)}) {
     if (auto unit = std::ranges::find(units, name, &Unit::name); unit != units.end()) return unit->scale;
   }
   return std::nullopt;
@@ -155,8 +158,8 @@ nanoseconds parse_duration(std::string_view text) {
     const bool found = std::regex_search(rest, match, kPart, std::regex_constants::match_continuous);
     const auto scale = found ? time_scale(match.str(3)) : std::nullopt;
     if (!scale) {
-      throw Error(ErrorCode::kUsage, "'{}' is not a duration; write it like 250ms, 5s, 15m, 72h or 30d",
-                  text);
+      throw Error(ErrorCode::kUsage,
+                  "'{}' is not a duration; write it like 250ms, 5s, 15m, 72h, 30d, 6mo or 7y", text);
     }
     total += scaled(match[1], match[2], *scale);
     if (total > kLargest) throw Error(ErrorCode::kUsage, "'{}' is too long: the limit is 292 years", text);
@@ -241,6 +244,9 @@ std::string format_duration(nanoseconds duration) {
   if (duration == nanoseconds::zero()) return "0s";
   std::string text = duration.count() < 0 ? "-" : "";
   auto rest = static_cast<uint64_t>(std::abs(duration.count()));
+  for (const Unit& unit : kLongUnits) {
+    if (rest % unit.scale == 0) return fmt::format("{}{}{}", text, rest / unit.scale, unit.name);
+  }
   for (const Unit& unit : kTimeUnits) {
     if (rest >= unit.scale) text += fmt::format("{}{}", rest / unit.scale, unit.name);
     rest %= unit.scale;

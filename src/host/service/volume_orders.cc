@@ -49,10 +49,11 @@ bool is_logged(Station& station, const std::string& name) {
   return volume != nullptr && volume->served_in().value_or(GroupId{}) != GroupId{};
 }
 
-// Of one that is not served, only how it was added is known.
+// Of one that has not started, only how it was added is known.
 bool is_unfinished(Station& station, const std::string& name) {
   const splitter::Volume* volume = station.volumes->find(name);
-  return volume != nullptr ? volume->is_unfinished() : station.terms_of(name).fills;
+  if (volume != nullptr && volume->is_unfinished()) return true;
+  return (volume == nullptr || station.volumes->is_starting(name)) && station.terms_of(name).fills;
 }
 
 // A gap that stays open costs the group's other volumes their points, until this one is retired.

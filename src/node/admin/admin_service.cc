@@ -3,6 +3,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "node/access/revocation_archive.h"
+#include "node/admin/groups_file.h"
 #include "node/admin/host_register.h"
 #include "node/admin/membership.h"
 #include "node/catalogue/ownership.h"
@@ -11,6 +12,7 @@
 #include "node/collect/burial.h"
 #include "node/history/origins.h"
 #include "protocol/origin_messages.h"
+#include "stored/timeline/calendar.h"
 
 namespace varve {
 namespace {
@@ -50,6 +52,9 @@ Task<> require_no_adoption_due(Bucket bucket, Owner owner, bool has_groups) {
 void check_policy(const GroupPolicy& policy) {
   constexpr uint32_t kMostCopies = 5;
   constexpr size_t kMostTiers = 8;
+  constexpr size_t kLongestZone = 64;
+  constexpr const char* kLettersOfZones =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789/_+-";
   constexpr int64_t kMostPoints = 1'000'000;
   constexpr Duration kLongest = std::chrono::years(100);
   const auto require = [](bool holds, const std::string& rule) {
@@ -61,10 +66,14 @@ void check_policy(const GroupPolicy& policy) {
   require(policy.max_stall > 0s && policy.max_stall <= 24h, "--max-stall must be above 0, and at most 24h");
   require(policy.bookmark_every == 0s || (policy.bookmark_every >= 1s && policy.bookmark_every <= kLongest),
           "--bookmark-every must be 0, or from 1s to 100 years");
+  require(!policy.time_zone.empty() && policy.time_zone.size() <= kLongestZone &&
+              policy.time_zone.find_first_not_of(kLettersOfZones) == std::string::npos,
+          "--time-zone must be a name such as Europe/Berlin, or UTC");
   require(policy.keep.size() <= kMostTiers, "--keep may be given at most 8 times");
   for (const RetentionTier& tier : policy.keep) {
-    const std::string flag =
-        fmt::format("--keep {}:{}", format_duration(tier.every), format_duration(tier.span));
+    require(!tier.by_calendar || !calendar_unit_of(tier).empty(),
+            "a calendar has days, weeks, months and years");
+    const std::string flag = "--keep " + format_tier(tier);
     require(tier.every > 0s && tier.every <= tier.span,
             flag + " keeps nothing: write EVERY:FOR, such as 1h:30d");
     require(tier.span <= kLongest && tier.span / tier.every <= kMostPoints,
@@ -127,6 +136,7 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
 Task<StoredHistory> AdminService::stored_history(std::string group) {
   const Catalogue catalogue = co_await parts_.catalogues.get(group);
   StoredHistory history{catalogue.state, {.all_since = catalogue.timeline.all_since}};
+  history.calendar = catalogue.calendar;
   try {
     history.retention =
         co_await with_timeout(2s, "reading the store", load_retention(parts_.bucket, catalogue.timeline));

@@ -8,6 +8,7 @@
 #include "config/suggestion.h"
 #include "config/toml_reader.h"
 #include "node/admin/admin_service.h"
+#include "stored/timeline/calendar.h"
 
 namespace varve {
 namespace {
@@ -48,6 +49,8 @@ void set(GroupPolicy& policy, const std::string& key, const toml::node& value) {
     policy.keep_all = parse_duration(text_of(value));
   } else if (key == "keep") {
     policy.keep = parse_tiers(texts_of(value));
+  } else if (key == "time_zone") {
+    policy.time_zone = text_of(value);
   } else if (key == "on_overload") {
     policy.on_overload = is_second(value, "slow", "gap") ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
   } else if (key == "max_stall") {
@@ -135,10 +138,10 @@ std::string format_groups_file(const PoliciesByGroup& groups) {
 std::vector<std::pair<std::string, std::string>> settings_of(const GroupPolicy& policy) {
   const auto quoted = [](Duration duration) { return fmt::format("\"{}\"", format_duration(duration)); };
   std::vector<std::string> tiers;
-  for (const RetentionTier& tier : policy.keep)
-    tiers.push_back(fmt::format("\"{}:{}\"", format_duration(tier.every), format_duration(tier.span)));
+  for (const RetentionTier& tier : policy.keep) tiers.push_back(fmt::format("\"{}\"", format_tier(tier)));
   return {{"keep_all", quoted(policy.keep_all)},
           {"keep", fmt::format("[{}]", fmt::join(tiers, ", "))},
+          {"time_zone", fmt::format("\"{}\"", policy.time_zone)},
           {"on_overload", policy.on_overload == OverloadPolicy::kGap ? "\"gap\"" : "\"slow\""},
           {"max_stall", quoted(policy.max_stall)},
           {"copies", fmt::to_string(policy.copies)},
@@ -158,12 +161,27 @@ std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
   for (const std::string& text : texts) {
     const size_t colon = text.find(':');
     if (colon == std::string::npos) {
-      throw Error(ErrorCode::kUsage, "--keep takes EVERY:FOR, such as 1h:30d, or else none alone; not {:?}",
-                  text);
+      throw Error(ErrorCode::kUsage,
+                  "--keep takes EVERY:FOR, such as 1h:30d or month:7y, or else none alone; not {:?}", text);
     }
-    tiers.push_back({parse_duration(text.substr(0, colon)), parse_duration(text.substr(colon + 1))});
+    const std::string every = boost::to_lower_copy(boost::trim_copy(text.substr(0, colon)));
+    const Duration span = parse_duration(text.substr(colon + 1));
+    if (const auto* const unit = std::ranges::find(kCalendarUnits, every, &CalendarUnit::name);
+        unit != kCalendarUnits.end()) {
+      tiers.push_back({unit->every, span, true});
+    } else if (every.find_first_of("0123456789") == std::string::npos) {
+      throw Error(ErrorCode::kUsage, "{:?} is not day, week, month, year, or a duration such as 1h", every);
+    } else {
+      tiers.push_back({parse_duration(text.substr(0, colon)), span});
+    }
   }
   return tiers;
+}
+
+std::string format_tier(const RetentionTier& tier) {
+  return fmt::format("{}:{}",
+                     tier.by_calendar ? std::string(calendar_unit_of(tier)) : format_duration(tier.every),
+                     format_duration(tier.span));
 }
 
 }  // namespace varve

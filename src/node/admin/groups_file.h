@@ -21,7 +21,8 @@ std::vector<std::pair<std::string, std::string>> settings_of(const GroupPolicy& 
 // Changes one of those, as a file with these values would. Only `keep` takes other than one. Throws kUsage.
 void change_setting(GroupPolicy& policy, const std::string& name, const std::vector<std::string>& values);
 
-// Each is EVERY:FOR, or the only one is "none". Throws kUsage.
+// Each is EVERY:FOR, or the only one is "none". EVERY may be a unit of the calendar. Throws kUsage.
 std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts);
+std::string format_tier(const RetentionTier& tier);
 
 }  // namespace varve

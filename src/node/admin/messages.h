@@ -49,6 +49,7 @@ struct StoredHistory {
   bool complete = true;  // False if the store did not give the list of thinned points.
   std::vector<SpoiledPoints> spoiled;
   bool has_unchecked_damage = false;  // An object is lost, and it is not known yet whose points need it.
+  Calendar calendar;
 };
 
 struct StoredHistoryRequest {

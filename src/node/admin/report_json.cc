@@ -6,6 +6,7 @@
 #include "clients/net/role.h"
 #include "stored/format/alert_pins.h"
 #include "stored/format/doubts.h"
+#include "stored/timeline/calendar.h"
 
 namespace varve {
 namespace {
@@ -108,8 +109,11 @@ std::optional<double> reduction_of(const ClusterReport& cluster) {
 std::string format_policy(const GroupPolicy& policy) {
   std::string text = "every write for " + format_duration(policy.keep_all);
   for (const RetentionTier& tier : policy.keep) {
-    text += fmt::format(", a point each {} for {}", format_duration(tier.every), format_duration(tier.span));
+    text += tier.by_calendar ? fmt::format(", the last point of each {}", calendar_unit_of(tier))
+                             : ", a point each " + format_duration(tier.every);
+    text += " for " + format_duration(tier.span);
   }
+  if (has_calendar_tiers(policy)) text += ", in " + policy.time_zone;
   if (policy.bookmark_every > 0s) {
     text += fmt::format("; a {}bookmark each {}", policy.bookmark_freezes ? "frozen " : "",
                         format_duration(policy.bookmark_every));
@@ -149,9 +153,12 @@ json describe(const GroupPolicy& policy) {
   json keep = json::array();
   for (const RetentionTier& tier : policy.keep) {
     keep.push_back({{"every_seconds", to_seconds(tier.every)}, {"for_seconds", to_seconds(tier.span)}});
+    if (tier.by_calendar)
+      keep.back().update({{"calendar", calendar_unit_of(tier)}, {"for", format_duration(tier.span)}});
   }
   return {{"keep_all_seconds", to_seconds(policy.keep_all)},
           {"keep", keep},
+          {"time_zone", policy.time_zone},
           {"on_overload", policy.on_overload == OverloadPolicy::kGap ? "gap" : "slow"},
           {"max_stall_seconds", to_seconds(policy.max_stall)},
           {"copies", policy.copies},

@@ -43,11 +43,20 @@ double tracing_rate(const Workload& workload, double stored) {
                   2 * std::min(stored, static_cast<double>(kMaxOpenedBytes)) / period);
 }
 
-// Between two thinned points, no more survives than was uploaded, or than the volumes hold with their bases.
+// No more changes in a shorter time, and in a longer one no more than in proportion.
+double changed_in(Duration period, const Workload& workload) {
+  double bytes = workload.data == 0 ? INFINITY : static_cast<double>(workload.data);
+  for (const auto& [time, changed] : workload.changes)
+    bytes =
+        std::min(bytes, static_cast<double>(changed) * std::max(1.0, to_seconds(period) / to_seconds(time)));
+  return bytes;
+}
+
+// Between two thinned points, no more survives than was uploaded, or than has changed, with its bases.
 // A point stays until the whole of its period is too old.
 double needed_bytes(const Workload& workload, double uploaded) {
   const double data = static_cast<double>(workload.data) / workload.data_reduction;
-  const double of_point = has_deltas(workload) ? kVersionsOfDelta * data : data;
+  const double versions = has_deltas(workload) ? kVersionsOfDelta : 1;
   std::vector<RetentionTier> tiers = workload.policy.keep;
   std::ranges::sort(tiers, {}, &RetentionTier::every);
   Duration covered = workload.policy.keep_all;
@@ -55,7 +64,8 @@ double needed_bytes(const Workload& workload, double uploaded) {
   for (const RetentionTier& tier : tiers) {
     const Duration oldest = tier.span + tier.every;
     if (oldest <= covered) continue;
-    const double rate = workload.data == 0 ? uploaded : std::min(uploaded, of_point / to_seconds(tier.every));
+    const double of_point = versions * changed_in(tier.every, workload) / workload.data_reduction;
+    const double rate = std::min(uploaded, of_point / to_seconds(tier.every));
     bytes += rate * to_seconds(oldest - std::exchange(covered, oldest));
   }
   return bytes;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "config/prices.h"
 #include "stored/format/group.h"
@@ -28,6 +29,7 @@ struct Workload {
   uint64_t node_copy_rate = 0;    // As `node_rate`, for a first copy. Zero if it is the same.
   uint64_t background_reads = 0;  // As the setting. Zero for no cap.
   bool has_upkeep_node = false;
+  std::map<Duration, uint64_t> changes;  // How much of `data` differs after so long, as far as that is known.
 
   double download_limit() const { return static_cast<double>(downlink == 0 ? uplink : downlink); }
   double peak_rate() const { return static_cast<double>(std::max(rate, burst_rate)); }

@@ -4,6 +4,7 @@
 #include "node/collect/sound_frames.h"
 #include "stored/pack/pack_error.h"
 #include "stored/pack/pack_reader.h"
+#include "stored/timeline/calendar.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/touched.h"
 #include "stored/timeline/view.h"
@@ -24,8 +25,13 @@ struct Drop {
 };
 
 // `state` and `kept` say which moments can be restored now.
-std::vector<Drop> find_drops(const GroupPolicy& policy, const GroupState& state, const Retention& kept,
-                             const Retention& plan) {
+std::vector<Drop> find_drops(const GroupPolicy& policy, const Calendar& calendar, const GroupState& state,
+                             const Retention& kept, const Retention& plan) {
+  // The last point of a period stands before the moments of the next, as that one's first would.
+  const auto end_after = [&](Timestamp time, const RetentionTier& tier) {
+    if (tier.by_calendar) time = point_at_or_after(time + 1ns, state, {}).value_or(time);
+    return period_of(time, tier, calendar).end;
+  };
   std::vector<Drop> drops;
   for (const Timestamp point : plan.points) {
     const auto first = point_at_or_after(point + 1ns, state, kept);
@@ -33,16 +39,14 @@ std::vector<Drop> find_drops(const GroupPolicy& policy, const GroupState& state,
     if (!first || first == stays || point_at_or_after(point, state, kept) != point) continue;
     Timestamp period_end = point;
     for (const RetentionTier& tier : policy.keep) {
-      if (tier.every > 0s)
-        period_end = std::max(period_end, point - (point.time_since_epoch() % tier.every) + tier.every);
+      if (tier.every > 0s) period_end = std::max(period_end, end_after(point, tier));
     }
     if (*first >= period_end) continue;
     const Timestamp end = std::min(period_end, stays.value_or(period_end));
     const Timestamp last = point_at_or_before(end - 1ns, state, kept).value_or(*first);
     const auto parts_them = [&](const RetentionTier& tier) {
-      return tier.every > 0s &&
-             point.time_since_epoch() / tier.every == last.time_since_epoch() / tier.every &&
-             last.time_since_epoch() / tier.every != end.time_since_epoch() / tier.every;
+      return tier.every > 0s && end_after(point, tier) == end_after(last, tier) &&
+             end_after(last, tier) != end_after(end, tier);
     };
     drops.push_back({point, *first, last, end, std::ranges::any_of(policy.keep, parts_them)});
   }
@@ -242,7 +246,10 @@ Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
   GroupState state = catalogue.state;
   state.volumes.clear();  // So that unsettled moments count, as in plan_retention().
   LastLook result{request.plan};
-  std::vector<Drop> drops = find_drops(request.policy, state, kept, request.plan);
+  const Timestamp until = request.plan.all_since;
+  const Calendar calendar =
+      extended(catalogue.calendar, request.policy, state.first_point.value_or(until), until);
+  std::vector<Drop> drops = find_drops(request.policy, calendar, state, kept, request.plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
   SoundPacks sound(bucket, ObjectSet(request.entered), *shared);
   Readers readers{{bucket, sound, request.memory},

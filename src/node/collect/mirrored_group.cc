@@ -79,9 +79,10 @@ Task<std::vector<Timestamp>> points_to_keep(Kv& kv, Bucket bucket, const Mirrore
   GroupPolicy thinned_at_once = group.ours.group.policy;
   thinned_at_once.keep_all = {};
   const Timestamp end = group.mirrored.timeline.end.time;
-  std::vector<Timestamp> mirrored = plan_retention(thinned_at_once, group.mirrored.state, had, end,
-                                                   with_pins_of_log(pinned, group.ours.state))
-                                        .points;
+  std::vector<Timestamp> mirrored =
+      plan_retention(thinned_at_once, group.mirrored.state, had, end,
+                     with_pins_of_log(pinned, group.ours.state), {}, group.ours.calendar)
+          .points;
   mirrored.push_back(newest_point(group.mirrored.state).value_or(end));
   std::ranges::copy_if(mirrored, std::back_inserter(points),
                        [&](Timestamp point) { return point <= end && had.keeps(point); });

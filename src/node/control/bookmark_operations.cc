@@ -43,8 +43,9 @@ Task<bool> rests_on_its_pin(Context& context, std::string name_of_group, const B
   const ClusterReport report = co_await survey(
       context.node.own, {.group = name_of_group, .with_history = true, .patience = kStepPatience});
   const GroupReport& group = report.groups.at(0);
-  const Retention kept = group.stored ? group.stored->retention : Retention{};
-  const Retention left = plan_retention(group.group.policy, group.state(), kept, group.state().time, others);
+  const StoredHistory stored = group.stored.value_or(StoredHistory{});
+  const Retention left = plan_retention(group.group.policy, group.state(), stored.retention,
+                                        group.state().time, others, {}, stored.calendar);
   co_return !left.keeps(bookmark.time);
 }
 

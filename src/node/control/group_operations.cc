@@ -2,9 +2,11 @@
 
 #include "base/util/units.h"
 #include "node/admin/admin_service.h"
+#include "node/admin/groups_file.h"
 #include "node/admin/report_json.h"
 #include "node/collect/burial.h"
 #include "node/control/context.h"
+#include "stored/timeline/calendar.h"
 
 namespace varve::control {
 namespace {
@@ -20,7 +22,8 @@ std::string describe_loss(const GroupReport& report, const GroupPolicy& next) {
                                  report.group.name, format_policy(report.group.policy), format_policy(next));
   if (!report.log || !report.stored) return text;
   const Retention& kept = report.stored->retention;
-  const Retention left = plan_retention(next, report.state(), kept, report.state().time, {});
+  const Retention left =
+      plan_retention(next, report.state(), kept, report.state().time, {}, {}, report.stored->calendar);
   const auto first = point_at_or_after(kept.all_since, report.state(), kept);
   const size_t points_lost =
       std::ranges::count_if(kept.points, [&](Timestamp point) { return !left.keeps(point); });
@@ -75,23 +78,22 @@ Task<std::optional<GroupReport>> find_group(Context& context, std::string name, 
 
 bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
   const auto is_covered = [&](const RetentionTier& old) {
-    const Duration oldest = old.span + old.every;  // A point stays until its whole period is too old.
-    return oldest <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
-             return tier.span + tier.every >= oldest && old.every % tier.every == 0s;
-           });
+    return greatest_age(old) <= next.keep_all ||
+           std::ranges::any_of(next.keep, [&](const RetentionTier& tier) { return covers(tier, old); });
   };
   return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);
 }
 
 void check_policy_change(const GroupPolicy& next, const GroupPolicy& before) {
   check_policy(next);
+  if (next.time_zone != before.time_zone) check_time_zone(next.time_zone);
   for (const RetentionTier& tier : next.keep) {
-    if (tier.span + tier.every > next.keep_all || std::ranges::count(before.keep, tier) > 0) continue;
-    throw Error(
-        ErrorCode::kUsage,
-        "the tier {}:{} would keep nothing, since every write is kept for longer ({}). Leave it out, or "
-        "lengthen it. `m` means minutes: monthly for seven years is 30d:2557d",
-        format_duration(tier.every), format_duration(tier.span), format_duration(next.keep_all));
+    const Duration lasts = tier.span + (tier.by_calendar ? 0s : tier.every);
+    if (lasts > next.keep_all || std::ranges::count(before.keep, tier) > 0) continue;
+    throw Error(ErrorCode::kUsage,
+                "the tier {} would keep nothing, since every write is kept for longer ({}). Leave it out, or "
+                "lengthen it. `m` means minutes: monthly for seven years is month:7y",
+                format_tier(tier), format_duration(next.keep_all));
   }
 }
 

@@ -76,7 +76,8 @@ Task<std::optional<CatalogueWriter::Rules>> GroupShipper::relist(Catalogue& next
     const Timestamp time = catalogue_.clock(policy).now;
     thinnings.push_back({.keep = policy.keep, .at = time, .all_since = time});
   }
-  const auto points = replay_thinnings(thinnings, next.state, with_pins_of_log(pinned, log_->committed()));
+  const auto points =
+      replay_thinnings(thinnings, next.state, with_pins_of_log(pinned, log_->committed()), next.calendar);
   next.timeline = co_await relist_points(timeline_.bucket(), id, next.timeline, points);
   co_return same_rules(policy, pinned);
 }

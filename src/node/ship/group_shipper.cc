@@ -7,6 +7,7 @@
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 #include "stored/catalogue/thinnings.h"
+#include "stored/timeline/calendar.h"
 
 namespace varve {
 namespace {
@@ -427,6 +428,8 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
     const Spoiled spoiled = co_await shared_.load_spoiled(group.name);
     const Retention kept = co_await load_retention(shared_.catalogue.bucket, next.timeline);
     const Timestamp time = aged_until(catalogue_.clock(group.policy).now, group.policy, holds);
+    next.calendar =
+        extended(std::move(next.calendar), group.policy, next.state.first_point.value_or(time), time);
     std::vector<Timestamp> wanted = with_pins_of_log(pinned, log_->committed());
     for (const Timestamp moment : spoiled.whole_moments) {
       const auto spans = [&](const RetentionTier& tier) { return moment >= time - tier.span; };
@@ -437,10 +440,11 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
     for (const Bookmark& bookmark : holds.bookmarks) {
       if (bookmark.is_frozen) frozen.push_back(bookmark.time);
     }
-    std::ranges::copy(first_of_each_period(frozen, group.policy, next.state, kept, time),
+    std::ranges::copy(one_of_each_period(frozen, group.policy, next.state, kept, time, next.calendar),
                       std::back_inserter(wanted));
     wanted.insert(wanted.end(), request.at_least.points.begin(), request.at_least.points.end());
-    Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
+    Retention plan =
+        plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches, next.calendar);
     plan.all_since = std::clamp(request.at_least.all_since, kept.all_since, plan.all_since);
     std::erase_if(plan.points, [&](Timestamp point) { return point >= plan.all_since; });
     if (request.only_plans) co_return Thinned{.plan = std::move(plan)};

@@ -22,7 +22,8 @@ constexpr std::string_view kSchemas = R"({
     "earlier": {"type": "boolean"}}},
   "Settings": {"type": "object", "description": "As in the file of `varve apply`", "properties": {
     "keep_all": {"type": "string", "examples": ["72h"]},
-    "keep": {"type": "array", "items": {"type": "string"}, "examples": [["1h:30d"]]},
+    "keep": {"type": "array", "items": {"type": "string"}, "examples": [["1h:30d", "month:7y"]]},
+    "time_zone": {"type": "string", "examples": ["Europe/Berlin"]},
     "on_overload": {"enum": ["slow", "gap"]},
     "max_stall": {"type": "string", "examples": ["5s"]},
     "copies": {"type": "integer"},
@@ -30,7 +31,12 @@ constexpr std::string_view kSchemas = R"({
     "bookmark_freeze": {"type": "boolean"}}},
   "Policy": {"type": "object", "required": ["keep_all_seconds", "keep", "on_overload", "copies"], "properties": {
     "keep_all_seconds": {"type": "number"},
-    "keep": {"type": "array", "items": {"type": "object"}},
+    "keep": {"type": "array", "items": {"type": "object", "required": ["every_seconds", "for_seconds"], "properties": {
+      "every_seconds": {"type": "number", "description": "A month and a year have their mean lengths"},
+      "for_seconds": {"type": "number"},
+      "calendar": {"enum": ["day", "week", "month", "year"], "description": "Only if it keeps the last point of each"},
+      "for": {"type": "string", "examples": ["7y"], "description": "Only with `calendar`"}}}},
+    "time_zone": {"type": "string"},
     "on_overload": {"enum": ["slow", "gap"]},
     "max_stall_seconds": {"type": "number"},
     "copies": {"type": "integer"},

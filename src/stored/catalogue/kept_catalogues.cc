@@ -73,7 +73,8 @@ Task<bool> keeps_what_a_policy_dropped(Bucket bucket, Catalogue newest) {
         continue;
       const Retention had = co_await load_retention(bucket, kept->timeline);
       const Retention has = co_await load_retention(bucket, newest.timeline);
-      const Retention would = plan_retention(kept->group.policy, newest.state, had, time, {});
+      const Retention would =
+          plan_retention(kept->group.policy, newest.state, had, time, {}, {}, newest.calendar);
       const Timestamp first = std::max(would.all_since, kept->state.first_point.value_or(time));
       if ((first < has.all_since && first < kept->state.time) ||
           !std::ranges::all_of(would.points, [&](Timestamp point) { return has.keeps(point); }))

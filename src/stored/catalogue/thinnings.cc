@@ -18,14 +18,14 @@ void note_thinning(std::vector<Thinning>& thinnings, const GroupPolicy& policy, 
 }
 
 std::vector<Timestamp> replay_thinnings(const std::vector<Thinning>& thinnings, const GroupState& state,
-                                        const std::vector<Timestamp>& pinned) {
+                                        const std::vector<Timestamp>& pinned, const Calendar& calendar) {
   Retention kept;
   for (const Thinning& thinning : thinnings) {
     std::vector<Timestamp> wanted = pinned;
     wanted.insert(wanted.end(), std::ranges::lower_bound(kept.points, thinning.at - thinning.keep_all),
                   kept.points.end());
     const GroupPolicy policy{.keep_all = thinning.at - thinning.all_since, .keep = thinning.keep};
-    kept = plan_retention(policy, state, kept, thinning.at, wanted);
+    kept = plan_retention(policy, state, kept, thinning.at, wanted, {}, calendar);
   }
   return kept.points;
 }

@@ -13,6 +13,6 @@ void note_thinning(std::vector<Thinning>& thinnings, const GroupPolicy& policy, 
 
 // The points that they have left of `state`'s history, if `pinned` were pinned all along.
 std::vector<Timestamp> replay_thinnings(const std::vector<Thinning>& thinnings, const GroupState& state,
-                                        const std::vector<Timestamp>& pinned);
+                                        const std::vector<Timestamp>& pinned, const Calendar& calendar);
 
 }  // namespace varve

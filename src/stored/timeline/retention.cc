@@ -5,6 +5,7 @@
 #include "stored/format/alert_pins.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/doubts.h"
+#include "stored/timeline/calendar.h"
 #include "stored/timeline/objects.h"
 
 namespace varve {
@@ -12,8 +13,6 @@ namespace {
 
 // A splitter that runs vouches far sooner. One that is gone must not keep the store from being freed.
 constexpr Duration kUnsettledAreKept = 30s;
-
-Timestamp start_of_period(Timestamp time, Duration every) { return time - (time.time_since_epoch() % every); }
 
 std::optional<Outage> obstacle_at(Timestamp time, const GroupState& state, Naming naming) {
   if (const Outage* outage = state.outage_at(time)) return *outage;
@@ -23,25 +22,51 @@ std::optional<Outage> obstacle_at(Timestamp time, const GroupState& state, Namin
   return stretch != nullptr ? std::optional(*stretch) : std::nullopt;
 }
 
-// A period's point stays until the whole period is too old.
-void keep_first_of_each_period(const RetentionTier& tier, const GroupState& state, const Retention& kept,
-                               Timestamp now, Naming naming, std::span<const Outage> spoiled,
-                               Retention& plan) {
-  if (tier.every <= 0s) return;
-  const auto first_from = [&](Timestamp time) -> std::optional<Timestamp> {
+// The moments among which a tier chooses.
+struct Candidates {
+  const GroupState& state;
+  const Retention& kept;
+  Naming naming;
+  std::span<const Outage> spoiled;
+
+  std::optional<Timestamp> first_from(Timestamp time) const {
     while (const auto point = point_at_or_after(time, state, kept, naming)) {
-      const auto damage =
-          std::ranges::find_if(spoiled, [&](const Outage& each) { return each.contains(*point); });
-      if (damage == spoiled.end()) return point;
+      const Outage* damage = damage_at(*point);
+      if (damage == nullptr) return point;
       if (!damage->to) break;
       time = *damage->to;
     }
     return std::nullopt;
-  };
-  auto point = first_from(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every));
-  for (; point && *point < plan.all_since;
-       point = first_from(start_of_period(*point, tier.every) + tier.every))
-    plan.points.push_back(*point);
+  }
+
+  std::optional<Timestamp> last_until(Timestamp time) const {
+    while (const auto point = point_at_or_before(time, state, kept, naming)) {
+      const Outage* damage = damage_at(*point);
+      if (damage == nullptr) return point;
+      time = damage->from;
+    }
+    return std::nullopt;
+  }
+
+  const Outage* damage_at(Timestamp time) const {
+    const auto found = std::ranges::find_if(spoiled, [&](const Outage& each) { return each.contains(time); });
+    return found == spoiled.end() ? nullptr : &*found;
+  }
+};
+
+void keep_one_of_each_period(const RetentionTier& tier, const Calendar& calendar, const Candidates& among,
+                             Timestamp now, Retention& plan) {
+  if (tier.every <= 0s) return;
+  const Timestamp oldest = oldest_period_start(now, tier, calendar);
+  if (tier.by_calendar) {
+    for (auto point = among.last_until(among.state.time); point && *point >= oldest;
+         point = among.last_until(period_of(*point, tier, calendar).start - 1ns))
+      plan.points.push_back(*point);
+  } else {
+    for (auto point = among.first_from(oldest); point && *point < plan.all_since;
+         point = among.first_from(period_of(*point, tier, calendar).end))
+      plan.points.push_back(*point);
+  }
 }
 
 }  // namespace
@@ -107,25 +132,30 @@ std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const Gro
   return pinned;
 }
 
-std::vector<Timestamp> first_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
-                                            const GroupState& state, const Retention& kept, Timestamp now) {
+std::vector<Timestamp> one_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
+                                          const GroupState& state, const Retention& kept, Timestamp now,
+                                          const Calendar& calendar) {
   const GroupState exact = exact_view(state);
-  std::vector<Timestamp> firsts;
+  std::vector<Timestamp> chosen;
   for (const RetentionTier& tier : policy.keep) {
-    Timestamp next = start_of_period(std::max(now - tier.span, Timestamp{}), tier.every);
-    for (const Timestamp moment : moments) {
-      if (moment < next || !kept.keeps(moment) || state.outage_at(moment) != nullptr) continue;
-      firsts.push_back(moment);
-      // One that is not exact may yet become so.
-      if (exact.outage_at(moment) == nullptr) next = start_of_period(moment, tier.every) + tier.every;
-    }
+    const Timestamp oldest = oldest_period_start(now, tier, calendar);
+    std::optional<Period> served;
+    const auto consider = [&](Timestamp moment) {
+      const Period period = period_of(moment, tier, calendar);
+      if (moment < oldest || period == served || !kept.keeps(moment) || state.outage_at(moment) != nullptr)
+        return;
+      chosen.push_back(moment);
+      if (exact.outage_at(moment) == nullptr) served = period;  // One that is not exact may yet become so.
+    };
+    for (size_t i = 0; i < moments.size(); ++i)
+      consider(moments[tier.by_calendar ? moments.size() - 1 - i : i]);
   }
-  return firsts;
+  return chosen;
 }
 
 Retention plan_retention(const GroupPolicy& policy, const GroupState& state, const Retention& kept,
-                         Timestamp now, const std::vector<Timestamp>& pinned,
-                         std::span<const Outage> spoiled) {
+                         Timestamp now, const std::vector<Timestamp>& pinned, std::span<const Outage> spoiled,
+                         const Calendar& calendar) {
   const Timestamp settled = std::max(state.settled_until(), state.time - kUnsettledAreKept);
   Retention plan{std::max(kept.all_since, std::min(now - policy.keep_all, settled)), pinned};
 
@@ -165,8 +195,8 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   }
   for (const RetentionTier& tier : policy.keep) {
     for (const GroupState* view : {&exact, &vouched, &lenient}) {
-      keep_first_of_each_period(tier, *view, kept, now, Naming::kAny, {}, plan);
-      keep_first_of_each_period(tier, *view, kept, now, Naming::kByTime, spoiled, plan);
+      keep_one_of_each_period(tier, calendar, {*view, kept, Naming::kAny, {}}, now, plan);
+      keep_one_of_each_period(tier, calendar, {*view, kept, Naming::kByTime, spoiled}, now, plan);
     }
   }
   std::erase_if(plan.points, [&](Timestamp time) { return time >= plan.all_since || !kept.keeps(time); });

@@ -27,16 +27,18 @@ std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& st
 std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& state, const Retention& kept,
                                            Naming naming = Naming::kAny);
 
-// What is left of `kept` at `now`: all of the last `keep_all`, the first point in each period of each tier,
-// those of `pinned` that it still has, and always the newest point and the last proven one. `state` is the
-// shipped one. A period whose first point is `spoiled` by damage keeps its first whole one too.
+// What is left of `kept` at `now`: all of the last `keep_all`, the first point in each period of each tier
+// or by the calendar the last, those of `pinned` that it still has, and always the newest point and the last
+// proven one. `state` is the shipped one. A period whose point is `spoiled` by damage keeps a whole one too.
 Retention plan_retention(const GroupPolicy& policy, const GroupState& state, const Retention& kept,
                          Timestamp now, const std::vector<Timestamp>& pinned,
-                         std::span<const Outage> spoiled = {});
+                         std::span<const Outage> spoiled = {}, const Calendar& calendar = {});
 
-// Those of the sorted `moments` that are the first retained one in a period of a tier, while it is kept.
-std::vector<Timestamp> first_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
-                                            const GroupState& state, const Retention& kept, Timestamp now);
+// Those of the sorted `moments` that are the first retained one in a period of a tier, or by the calendar the
+// last, while it is kept.
+std::vector<Timestamp> one_of_each_period(const std::vector<Timestamp>& moments, const GroupPolicy& policy,
+                                          const GroupState& state, const Retention& kept, Timestamp now,
+                                          const Calendar& calendar = {});
 
 // Adds what the log pins: the targets of unfinished rollbacks, and the last clean moments of volumes that
 // are, or may soon be, suspected of being encrypted. Give it the end of the log, and after reading the other

@@ -51,6 +51,9 @@ TEST(Units, Durations) {
   EXPECT_EQ(parse_duration("1h 30m"), 90min);
   EXPECT_EQ(parse_duration("0"), 0s);
   EXPECT_EQ(parse_duration(format_duration(100h + 1ns)), 100h + 1ns);
+  EXPECT_EQ(parse_duration("1y6mo"), std::chrono::months(18));
+  for (const char* same : {"7y", "18mo", "365d", "1461d"})
+    EXPECT_EQ(format_duration(parse_duration(same)), same);
   EXPECT_EQ(format_rough_duration(2h + 5min + 10s), "2h5m");
   for (const char* bad : {"", "5", "-1s", "1M", "1h30", "999999999d"}) {
     EXPECT_THROW(parse_duration(bad), Error) << bad;

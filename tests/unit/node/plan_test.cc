@@ -201,6 +201,21 @@ TEST(Plan, RequestsStopGrowingWithTheGroupsUntilEachWaitsItsLongest) {
   EXPECT_GT(make_plan(workload).store.writes, 5 * writes);
 }
 
+TEST(Plan, AMonthEndCostsWhatChangesInAMonth) {
+  Workload workload = customer(2);
+  workload.uplink *= 2;
+  workload.policy.keep = {};
+  const auto size = [&] { return static_cast<double>(make_plan(workload).store.size); };
+  const double without = size();
+  workload.policy.keep = {{std::chrono::months(1), std::chrono::years(7), true}};
+  const double of_all = size() - without;
+  EXPECT_GT(of_all, 84.0 * workload.data / 2);
+  workload.changes[24h] = workload.data / 100;
+  EXPECT_NEAR((size() - without) / of_all, 0.304, 0.001);
+  workload.changes[std::chrono::years(1)] = workload.data / 10;
+  EXPECT_NEAR((size() - without) / of_all, 0.1, 0.001);
+}
+
 TEST(Plan, TheDiskCachesHoldTheWorkingSetTwiceWithANodeDown) {
   Workload workload = customer(4);
   workload.working_set = 11'000'000'000'000;

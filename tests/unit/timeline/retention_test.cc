@@ -29,7 +29,7 @@ TEST(Retention, EachPeriodOfEachTierHasItsFirstMomentThatCanStillBeRestored) {
   const Retention kept{at(2h), {at(70min)}};
   const auto moments = {at(20min),  at(70min),  at(130min), at(250min),
                         at(310min), at(361min), at(370min), at(380min)};
-  EXPECT_THAT(first_of_each_period(moments, policy, state, kept, at(9h)),
+  EXPECT_THAT(one_of_each_period(moments, policy, state, kept, at(9h)),
               ElementsAre(at(370min), at(70min), at(250min)));
 }
 

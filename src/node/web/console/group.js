@@ -61,7 +61,10 @@ function details(pick) {
 }
 
 function describePolicy(policy) {
-  const tiers = policy.keep.map((tier) => `, a point each ${span(tier.every_seconds)} for ${span(tier.for_seconds)}`);
+  const tiers = policy.keep.map((tier) => tier.calendar
+    ? `, the last point of each ${tier.calendar} for ${tier.for}`
+    : `, a point each ${span(tier.every_seconds)} for ${span(tier.for_seconds)}`);
+  if (policy.keep.some((tier) => tier.calendar)) tiers.push(`, in ${policy.time_zone}`);
   const overload = policy.on_overload === "gap" ? `a gap after ${span(policy.max_stall_seconds)}` : "hosts are slowed";
   return `Keeps every write for ${span(policy.keep_all_seconds)}${tiers.join("")}; ${policy.copies} copies; on overload, ${overload}.`;
 }
