@@ -1,5 +1,6 @@
 #include "bench/collector/bare_store.h"
 
+#include "base/runtime/scope.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve::bench {
@@ -8,6 +9,7 @@ namespace {
 constexpr double kLink = 400e6;
 constexpr int kAttempts = 3;  // At a frame that does not open. Only the first counts.
 constexpr size_t kKeysInRequest = 1000;
+constexpr size_t kCopiesAtOnce = 32;
 constexpr size_t kListedBytesOfKey = 250;
 
 }  // namespace
@@ -74,6 +76,21 @@ Task<std::vector<ListedObject>> BareStore::list(std::string prefix) {
   for (size_t done = 0; done <= listing.size(); done += kKeysInRequest)
     co_await request(std::min(listing.size() - done, kKeysInRequest) * kListedBytesOfKey);
   co_return listing;
+}
+
+// With the requests of the S3 client: it begins an upload, copies each object into that, and aborts it.
+Task<std::vector<ListedObject>> BareStore::verify_in_place(std::vector<std::string> keys) {
+  std::vector<ListedObject> sound;
+  co_await request(0);
+  co_await parallel_for(keys.size(), kCopiesAtOnce, [&](size_t index) -> Task<> {
+    co_await request(1);
+    co_await request(0);
+    const auto found = bucket_.objects.find(keys[index]);
+    if (found != bucket_.objects.end()) sound.push_back({found->first, found->second.size});
+  });
+  co_await request(0);
+  traffic.verified += keys.size();
+  co_return sound;
 }
 
 }  // namespace varve::bench

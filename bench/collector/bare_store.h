@@ -12,6 +12,7 @@ struct Traffic {
   uint64_t requests = 0;
   uint64_t downloaded = 0;
   uint64_t uploaded = 0;
+  uint64_t verified = 0;  // Packs.
 };
 
 struct BareBucket {
@@ -23,9 +24,9 @@ struct BareBucket {
   Instant link_free_at;
 };
 
-// A request takes 50 to 300 ms, and all share 400 MB/s. A frame comes back empty, at its full cost. A
-// background read of a pack never ends, so hollowing, the scrub and the rebuilding of the index stay out of
-// the figures. Thinning's last look is turned off.
+// A request takes 50 to 300 ms, and all share 400 MB/s. A frame comes back empty, at its full cost, and every
+// pack verifies in place. A background read of a pack never ends, so hollowing, the scrub's downloads and the
+// rebuilding of the index stay out of the figures.
 class BareStore : public ObjectStore {
  public:
   BareStore(sim::World& world, BareBucket& bucket) : world_(world), bucket_(bucket) {}
@@ -36,6 +37,7 @@ class BareStore : public ObjectStore {
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override;
   Task<std::vector<ListedObject>> list(std::string prefix) override;
+  Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override;
 
   Traffic traffic;
   bool is_instant = false;
