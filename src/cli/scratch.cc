@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "base/io/local_disk.h"
 #include "base/util/error.h"
 
 namespace varve::cli {
@@ -35,6 +36,12 @@ bool ScratchFolder::make_under(const std::filesystem::path& parent) {
 ScratchFolder::~ScratchFolder() {
   std::error_code ignored;
   std::filesystem::remove_all(path_, ignored);
+}
+
+Task<std::unique_ptr<File>> open_scratch_file(std::filesystem::path parent) {
+  const ScratchFolder folder(std::move(parent));
+  LocalDisk disk(folder.path());
+  co_return co_await disk.open("downloads");
 }
 
 }  // namespace varve::cli

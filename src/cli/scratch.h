@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "base/io/disk.h"
+
 namespace varve::cli {
 
 // Unless one is chosen: $TMPDIR, or /var/tmp, which unlike /tmp is seldom in memory.
@@ -24,5 +26,8 @@ class ScratchFolder {
 
   std::filesystem::path path_;
 };
+
+// Where a ScratchFolder would be. It has no name, so a kill leaves nothing behind.
+Task<std::unique_ptr<File>> open_scratch_file(std::filesystem::path parent);
 
 }  // namespace varve::cli

@@ -5,9 +5,8 @@
 #include "node/collect/hollow.h"
 #include "node/collect/kept_note.h"
 #include "node/collect/mark.h"
-#include "node/collect/taint.h"
 #include "node/collect/trace.h"
-#include "stored/pack/pack_reader.h"
+#include "node/mirror/walk_since.h"
 #include "stored/timeline/objects.h"
 
 namespace varve::mirror {
@@ -16,39 +15,13 @@ namespace {
 constexpr size_t kObjectsAtOnce = 32;
 constexpr size_t kWalksAtOnce = 16;
 constexpr size_t kReadMemory = 64 * kMiB;
-constexpr size_t kPiecesInRead = 100'000;
-
-// Leaves out the spans and layers that `after` had, since closed spans only lose moments.
-Task<> walk_since(Bucket bucket, const Timeline& timeline, const std::optional<Timeline>& after,
-                  TimelineVisitor visitor) {
-  if (!after || after->fallbacks != timeline.fallbacks)
-    co_return co_await walk_timeline(bucket, timeline, std::move(visitor));
-  std::vector<Span> spans;
-  if (timeline.open.base.mark != after->open.base.mark)
-    spans = co_await load_closed_spans(bucket, timeline, after->open.base.mark.position);
-  std::erase_if(spans, [&](const Span& span) { return span.end.position <= after->open.base.mark.position; });
-  spans.push_back(timeline.open);
-  for (Span& span : spans) {
-    std::erase_if(span.base.layers, [&](const LayerRef& layer) {
-      return std::ranges::count(after->open.base.layers, layer) > 0;
-    });
-    std::erase_if(span.segments, [&](const SegmentRef& segment) {
-      return std::ranges::count(after->open.segments, segment.id, &SegmentRef::id) > 0;
-    });
-  }
-  visitor.object = [](ObjectId) {};
-  co_await walk_spans(bucket, std::move(spans), co_await load_retention(bucket, timeline), std::move(visitor),
-                      after->open.last().position);
-}
+constexpr size_t kMostRecalled = 1'000'000;
 
 }  // namespace
 
-std::optional<StoredPack> parse_stored_pack(std::string_view key) {
-  const auto id = parse_pack_key(key.substr(0, key.find('.')));
-  for (uint32_t version = 0; id && version <= kMaxPackVersion; ++version) {
-    if (key == pack_key(*id, version)) return StoredPack{*id, version};
-  }
-  return std::nullopt;
+std::shared_ptr<Recollection> Route::recall() {
+  if (!recollection) recollection = std::make_shared<Recollection>(to, scratch);
+  return recollection;
 }
 
 // Upwards, since a version is deleted only once a higher one is there.
@@ -69,6 +42,11 @@ Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only
       const bool is_kept = co_await has_kept_note(route.from.store, pack);
       co_await (is_kept ? write_kept_note : write_hollow_note)(route.to.store, pack);
     }
+    const Defer forget([&] {
+      if (!route.recollection) return;
+      route.recollection->prover.forget(pack);
+      route.recollection->versions.erase(pack);
+    });
     co_await route.to.store.put(pack_key(pack, version), {*object}, Urgency::kData);
     route.copied_bytes += object->size();
     co_return version;
@@ -93,36 +71,6 @@ Task<std::optional<uint32_t>> copy_earlier_versions(Route& route, PackId pack, u
     }
   }
   co_return lowest;
-}
-
-Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after, std::set<PackId> doubted) {
-  if (doubted.empty()) co_return;
-  PackReader reader(bucket.store, bucket.key, kReadMemory, Urgency::kData);
-  FrameSource frames(bucket, kReadMemory, Urgency::kData);
-  Taint taint(frames, std::move(doubted), {}, Taint::Unreadable::kMayTouch);
-  std::map<PackId, std::set<Piece>> gathered;
-  size_t count = 0;
-  const auto read = [&]() -> Task<> {
-    std::vector<Piece> touched;
-    auto next = gathered.begin();
-    co_await parallel_for(gathered.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
-      for (const Piece& piece : next++->second) {
-        if (co_await taint.touches({piece.pack, piece.offset, piece.length})) touched.push_back(piece);
-      }
-    });
-    gathered.clear();
-    count = 0;
-    co_await offload(Pool::kCompute, [&] { std::ranges::sort(touched); });
-    co_await reader.stream(touched, [](size_t, Bytes) -> Task<> { co_return; });
-  };
-  const auto gather = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
-    for (const Piece& piece : pieces) {
-      if (piece.pack != kLostPack && gathered[piece.pack].insert(piece).second) ++count;
-    }
-    if (count >= kPiecesInRead) co_await read();
-  };
-  co_await walk_since(bucket, timeline, after, {.pieces = gather});
-  co_await read();
 }
 
 // A walk cannot go on without these.
@@ -182,11 +130,25 @@ Task<> Copier::copy_packs() {
   FrameSource frames(bucket, kReadMemory, Urgency::kData);
   const Trace trace = co_await trace_bases(bucket, frames, marks_, {});
   for (const PackId pack : trace.too_short) partial_.insert(pack);
+  for (const auto& [pack, why] : trace.unreadable) {
+    if (pack != kLostPack) partial_.insert(pack);
+  }
+}
+
+Task<> Copier::read_back(Timeline timeline, std::optional<Timeline> after) {
+  if (partial_.empty()) co_return;
+  const std::shared_ptr<Recollection> known =
+      how_ == Packs::kRecalled ? route_.recall() : std::make_shared<Recollection>(route_.to, route_.scratch);
+  co_await known->prover.read_back(std::move(timeline), std::move(after), partial_);
 }
 
 Task<std::optional<Bytes>> Copier::read(ReadObjectRequest request) {
   if (const auto pack = parse_stored_pack(request.key)) {
     if (co_await provide(pack->id, true) != pack->version) co_return std::nullopt;
+    if (how_ == Packs::kRecalled) {
+      const std::shared_ptr<Recollection> known = route_.recall();
+      co_return co_await read_object(known->prover.packs(), std::move(request));
+    }
   } else {
     const std::string name = request.key.substr(request.key.find('/') + 1);
     const ObjectId id = parse_pack_key(std::string(kPackPrefix) + name).value();
@@ -216,10 +178,28 @@ Task<std::optional<uint32_t>> Copier::provide(PackId id, bool is_pack) {
 }
 
 Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
+  if (pack == kLostPack) co_return std::nullopt;
+  const std::shared_ptr<Recollection> known = how_ == Packs::kRecalled ? route_.recall() : nullptr;
   std::optional<uint32_t> version;
-  if (pack == kLostPack) co_return version;
+  if (known && known->versions.contains(pack)) {
+    version = known->versions.at(pack);
+  } else {
+    version = co_await find_or_copy(pack);
+    if (known && known->versions.size() >= kMostRecalled) known->versions.clear();
+    if (known) known->versions[pack] = version;
+  }
+  if (version != 0) partial_.insert(pack);
+  if (version) {
+    packs_[pack] = *version;
+    route_.found.add(pack);
+  }
+  co_return version;
+}
+
+Task<std::optional<uint32_t>> Copier::find_or_copy(PackId pack) {
+  std::optional<uint32_t> version;
   ObjectStore& target = route_.to.store;
-  if (refills_) co_await refill(pack);
+  if (how_ == Packs::kRefilled) co_await refill(pack);
   try {
     if (co_await look_for(target, pack_key(pack)) != Lookup::kAbsent ||
         co_await has_hollow_note(target, pack))
@@ -238,8 +218,6 @@ Task<std::optional<uint32_t>> Copier::provide_pack(PackId pack) {
     if (const auto earlier = co_await copy_earlier_versions(route_, pack, *version); earlier == 0U)
       version = 0;
   }
-  if (version != 0) partial_.insert(pack);
-  if (version) packs_[pack] = *version;
   co_return version;
 }
 
@@ -258,6 +236,7 @@ Task<> Copier::refill(PackId pack) {
     if (higher.empty() && co_await route_.to.store.get_tail(pack_key(pack, version), 1, Urgency::kMetadata))
       co_return;
     co_await copy_pack(route_, pack, version);
+    const Defer forget([&] { route_.recollection.reset(); });
     if (!higher.empty()) co_await route_.to.store.remove(std::move(higher));
   } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): read_back() tells whether that matters.
   }

@@ -4,16 +4,26 @@
 // rests on a listing, and nothing is replaced unless it is damaged and its replacement is sound.
 #pragma once
 
-#include "history/reading_store.h"
 #include "node/collect/marks.h"
+#include "node/mirror/prover.h"
 #include "stored/timeline/walk.h"
 
 namespace varve::mirror {
+
+// What steps have learnt of the target's packs. A database's new writes lean on nearly all its older packs,
+// and each step would ask for them again.
+struct Recollection {
+  Recollection(Bucket target, Scratch scratch) : prover(target, std::move(scratch)) {}
+
+  Prover prover;
+  std::map<PackId, std::optional<uint32_t>> versions;
+};
 
 // What the copiers between two buckets share.
 struct Route {
   Bucket from;
   Bucket to;
+  Scratch scratch;
   uint64_t copied_bytes = 0;
   ObjectSet wanted;       // All that they have asked for, since its owner last emptied it.
   ObjectSet refilled;     // Those of them whose fuller versions may have come to be needed again.
@@ -22,13 +32,12 @@ struct Route {
   std::set<PackId> busy;
   Signal freed;
   std::set<GroupId> groups;  // Those whose history the target has. An audit finds them all.
-};
+  ObjectSet found;           // Every pack that a copier has taken the target to have.
 
-struct StoredPack {
-  PackId id;
-  uint32_t version = 0;
+  // Whoever deletes a pack resets it, before letting go of `deleting`.
+  std::shared_ptr<Recollection> recollection;
+  std::shared_ptr<Recollection> recall();
 };
-std::optional<StoredPack> parse_stored_pack(std::string_view key);
 
 // Verifies and copies that version, or else any, and returns which. Throws PackError if there is no sound
 // one.
@@ -37,16 +46,17 @@ Task<uint32_t> copy_pack(Route& route, PackId pack, std::optional<uint32_t> only
 // Copies each version before `below` of which the target has no sound one. Returns the lowest of those.
 Task<std::optional<uint32_t>> copy_earlier_versions(Route& route, PackId pack, uint32_t below);
 
-// Reads every retained piece, of those written after `after`, that may lean on `doubted`. Throws kDamaged
-// unless each is exact.
-Task<> read_back(Bucket bucket, Timeline timeline, std::optional<Timeline> after, std::set<PackId> doubted);
-
 // It remembers what it has found, so each serves one attempt.
 class Copier : ReadingStore {
  public:
-  // With `refills`, a pack that the target has hollowed is replaced by the source's, if that is another
-  // version.
-  explicit Copier(Route& route, bool refills = false) : route_(route), refills_(refills) {}
+  enum class Packs : uint8_t {
+    kRecalled,  // It goes by the route's recollection, and adds to it.
+    kAskedFor,
+    kRefilled,  // Also, one that the target has hollowed is replaced by the source's, if that is another
+                // version.
+  };
+
+  explicit Copier(Route& route, Packs how = Packs::kAskedFor) : route_(route), how_(how) {}
 
   // The timeline's own objects. The target must have all that `after`, an earlier state of it, needs. Throws
   // kDamaged if it cannot be walked, or unless `despite_losses` if neither bucket has one of them.
@@ -57,6 +67,9 @@ class Copier : ReadingStore {
 
   // The packs that those timelines name, and their bases.
   Task<> copy_packs();
+
+  // Throws kDamaged unless the target, as it is after those, serves what was written after `after`.
+  Task<> read_back(Timeline timeline, std::optional<Timeline> after);
 
   // What the target has of each object that was asked for, and of the packs alone.
   const std::map<PackId, std::optional<uint32_t>>& versions() const { return versions_; }
@@ -75,13 +88,14 @@ class Copier : ReadingStore {
   Task<std::optional<Bytes>> read(ReadObjectRequest request) override;
   Task<std::optional<uint32_t>> provide(PackId id, bool is_pack);
   Task<std::optional<uint32_t>> provide_pack(PackId pack);
+  Task<std::optional<uint32_t>> find_or_copy(PackId pack);
   Task<std::optional<uint32_t>> provide_object(ObjectId id);
   Task<> refill(PackId pack);
   Task<> provide_value(ObjectId id);
   Task<> store(ObjectId id, Bytes content);
 
   Route& route_;
-  bool refills_;
+  Packs how_;
   Marks marks_{16 * kMiB, 0};
   Semaphore marking_{1};
   std::map<PackId, std::optional<uint32_t>> versions_;  // In the target.

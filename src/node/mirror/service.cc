@@ -99,7 +99,7 @@ Service::Service(Bucket from, Bucket to, Options options)
       options_(std::move(options)),
       claim_({*source_, from.key}, to),
       target_(to.store, claim_, options_.remove_before),
-      route_{{*source_, from.key}, {target_, to.key}} {}
+      route_{{*source_, from.key}, {target_, to.key}, options_.scratch} {}
 
 Task<> Service::take() {
   if (is_taken_) co_return;
@@ -199,7 +199,7 @@ Task<> Service::step(const std::string& name, Group& group) {
       const Catalogue next = co_await look(name, group);
       const bool is_last = damaged == next.sequence || attempt == kMaxAttempts;
       try {
-        if (!co_await follow(group, next, attempt == 1, is_last)) continue;
+        if (!co_await follow(group, next, {attempt == 1, is_last, damaged != 0})) continue;
         group.current_as_of = asked;
         co_return co_await update_roster(name, group.has_history());
       } catch (const Error& error) {
@@ -257,7 +257,7 @@ Task<Catalogue> Service::look(const std::string& name, Group& group) {
 }
 
 // Returns false if it has copied, but would rather prove a fresh catalogue.
-Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool is_last_try) {
+Task<bool> Service::follow(Group& group, Catalogue next, Try attempt) {
   const std::string& name = next.group.name;
   const Catalogue held = group.held.value_or(Catalogue{.deleted = true});
   const bool accepts_loss = options_.accepted_losses.contains(name);
@@ -281,19 +281,21 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   }
   // A history that has gone back may need what was hollowed out of the mirror's packs. That is no damage of
   // the first bucket, so it cannot be accepted.
-  const bool accepts_damage = accepts_loss && is_last_try && !replaces_history;
+  const bool accepts_damage = accepts_loss && attempt.is_last && !replaces_history;
   // What was proved of `held` stands only for a catalogue that etcd has made from it, and that has no more
   // past.
   const bool proves_anew = group.held && !replaces_history &&
                            (next.sequence / kEraLength != held.sequence / kEraLength ||
                             (after && co_await regains_points(route_, held.timeline, next.timeline)));
   if (accepts_damage || proves_anew) after.reset();
-  Copier copier(route_, proves_anew);
+  using enum Copier::Packs;
+  const Copier::Packs usual = attempt.follows_damage || replaces_history ? kAskedFor : kRecalled;
+  Copier copier(route_, proves_anew ? kRefilled : usual);
   co_await copier.copy_timeline(next.timeline, after, accepts_damage);
   co_await copier.copy_packs();
-  if (is_first_try && !copier.newly_partial().empty()) co_return false;
+  if (attempt.is_first && !copier.newly_partial().empty()) co_return false;
   if (accepts_damage) co_await require_no_point_spoiled(route_.to, held, next);
-  if (!accepts_damage) co_await read_back(route_.to, next.timeline, after, copier.partial());
+  if (!accepts_damage) co_await copier.read_back(next.timeline, after);
 
   // An adopter's era must lie above this catalogue's.
   co_await (claim_.note().owners.contains(next.sequence / kEraLength) ? claim_.confirm()
@@ -310,6 +312,7 @@ Task<bool> Service::follow(Group& group, Catalogue next, bool is_first_try, bool
   route_.groups.erase(held.group.id);
   if (!next.deleted) route_.groups.insert(next.group.id);
   group.held = std::move(next);
+  if (!after) group.is_proved = !accepts_damage;
   group.kept_until.reset();
   co_return true;
 }
@@ -386,13 +389,28 @@ Task<> Service::renew_locks_if_due() {
   locks_.require_known_rule();
 }
 
+// Directories name bases that were swept before the mirror could copy them. No proof of this process has had
+// those, so one is enough for them.
+Task<> Service::prove(const std::map<std::string, Timeline>& timelines, const std::set<PackId>& never_found) {
+  Prover prover(route_.to, route_.scratch);
+  for (const auto& [name, timeline] : timelines) {
+    Group& group = groups_.at(name);
+    std::set<PackId> doubted = unproven_;
+    if (!group.is_proved) doubted.insert(never_found.begin(), never_found.end());
+    co_await prover.read_back(timeline, {}, std::move(doubted));
+    group.is_proved = true;
+  }
+  unproven_.clear();
+}
+
 // Steps go on beside it. Each group's catalogue is read between two of its steps, after `wanted` was emptied,
 // so all that a later one needs is asked for by this walk or by a later step.
 Task<> Service::audit() {
   const auto hollowed = co_await list_hollowed(route_.from);
   locks_.before_walk();
   route_.wanted = route_.refilled = {};
-  std::vector<Timeline> timelines;
+  route_.recollection.reset();
+  std::map<std::string, Timeline> by_group;
   std::vector<Timeline> damaged;
   co_await for_each_group([&](const std::string& name, Group& group) -> Task<> {
     group.watch.forget();
@@ -401,23 +419,29 @@ Task<> Service::audit() {
     if (group.trouble) throw Error(group.trouble->code(), "nothing is deleted while {} fails", name);
     co_await load(name, group);
     if (!group.held) co_return;
-    if (!group.held->deleted)
-      (options_.accepted_losses.contains(name) ? damaged : timelines).push_back(group.held->timeline);
+    if (group.has_history() && options_.accepted_losses.contains(name)) {
+      damaged.push_back(group.held->timeline);
+    } else if (group.has_history()) {
+      by_group[name] = group.held->timeline;
+    }
     co_await prune(route_.to, catalogue_series(route_.to, name), group.held->sequence);
   });
+  std::vector<Timeline> timelines;
+  for (const auto& [name, timeline] : by_group) timelines.push_back(timeline);
   Copier copier(route_);
   co_await copier.copy_timelines(timelines);
   for (const Timeline& timeline : damaged) co_await copier.copy_timeline(timeline, {}, true);
   co_await copier.copy_packs();
   locks_.after_walk(copier);
-  unproven_.insert(copier.newly_partial().begin(), copier.newly_partial().end());
+  std::set<PackId> never_found;
+  for (const PackId pack : copier.newly_partial())
+    (route_.found.contains(pack) ? unproven_ : never_found).insert(pack);
   const Duration pause = abs(earliest_and_latest_now(route_.to.store).first - claim_.note().audited);
   const bool is_first = claim_.note().audited == Timestamp{};  // All that it has was verified just now.
   Scrubbed scrubbed =
       co_await scrub(route_, copier.packs(), claim_.note().last_scrubbed, is_first ? 0s : pause);
   unproven_.merge(scrubbed.damaged);
-  for (const Timeline& timeline : timelines) co_await read_back(route_.to, timeline, {}, unproven_);
-  unproven_.clear();
+  co_await prove(by_group, never_found);
   co_await claim_.change([&](MirrorNote& note) { note.last_scrubbed = scrubbed.last; });
   if (damaged.empty()) co_await follow_hollowing(route_, hollowed, timelines);
   const Timestamp expired = earliest_and_latest_now(route_.to.store).first - claim_.note().delete_after;

@@ -21,6 +21,7 @@ struct Options {
   std::set<std::string> accepted_losses;
   VersionedStore* versions = nullptr;  // The second bucket's, for its locks.
   RemoveBefore remove_before;          // The second bucket's too.
+  Scratch scratch;
 };
 
 struct GroupStatus {
@@ -62,8 +63,15 @@ class Service {
     Group(const Bucket& from, const std::string& name) : watch(from, name) {}
     standby::CatalogueWatch watch;
     bool is_loaded = false;
-    Instant rests_until;  // After a failure, for as long as that took.
+    bool is_proved = false;  // This process has read back all of it that may lean on an absent pack.
+    Instant rests_until;     // After a failure, for as long as that took.
     Semaphore turn{1};
+  };
+
+  struct Try {
+    bool is_first = false;
+    bool is_last = false;
+    bool follows_damage = false;
   };
 
   Task<> find_groups();
@@ -71,11 +79,12 @@ class Service {
   Task<> step(const std::string& name, Group& group);
   Task<> load(const std::string& name, Group& group);
   Task<Catalogue> look(const std::string& name, Group& group);
-  Task<bool> follow(Group& group, Catalogue next, bool is_first_try, bool is_last_try);
+  Task<bool> follow(Group& group, Catalogue next, Try attempt);
   Task<bool> descends_from(const Catalogue& held, const Catalogue& next);
   Task<bool> may_forget(Group& group, const Catalogue& next);
   Task<> update_roster(std::string name, bool is_listed);
   Task<> audit();
+  Task<> prove(const std::map<std::string, Timeline>& timelines, const std::set<PackId>& never_found);
   Task<> audit_if_due();
   Task<> renew_locks_if_due();
   Task<> noting(std::optional<Error>& trouble, std::string what, Task<> work);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/defer.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
 #include "node/mirror/object_kinds.h"
@@ -87,11 +88,11 @@ Task<bool> has_sound_version_above(Bucket bucket, PackId pack, uint32_t version,
 
 // Whether every point can be read from the highest versions of those packs. Points may have come back since
 // these were copied.
-Task<bool> can_do_without(Bucket bucket, const ObjectSet& packs, const Holdings& holdings,
+Task<bool> can_do_without(const Route& route, const ObjectSet& packs, const Holdings& holdings,
                           const std::vector<Timeline>& timelines) {
   std::map<PackId, uint32_t> highest = highest_versions(holdings);
   std::erase_if(highest, [&](const auto& pack) { return !packs.contains(pack.first); });
-  Route within{bucket, bucket};
+  Route within{route.to, route.to, route.scratch};
   try {
     co_await read_through(within, std::move(highest), timelines);
     co_return true;
@@ -114,7 +115,11 @@ Task<uint64_t> remove(Route& route, ObjectSet ids, uint32_t kind, const Holdings
   for (const uint64_t writer : ids.writers()) {
     for (const PackId id : ids.of_writer(writer)) keys.push_back(key_of(id, kind));
   }
-  if (!keys.empty()) co_await route.to.store.remove(keys);  // The quarantine confirms the claim.
+  if (keys.empty()) co_return 0;
+  const Defer forget([&] {
+    if (kind <= kMaxPackVersion) route.recollection.reset();
+  });
+  co_await route.to.store.remove(keys);  // The quarantine confirms the claim.
   co_return keys.size();
 }
 
@@ -135,7 +140,8 @@ Task<> read_through(Route& route, std::map<PackId, uint32_t> hollowed, std::vect
   std::set<PackId> packs;
   for (const auto& [pack, version] : hollowed) packs.insert(pack);
   AfterHollowing after(route, hollowed);
-  for (const Timeline& timeline : timelines) co_await read_back({after, route.to.key}, timeline, {}, packs);
+  Prover prover({after, route.to.key}, route.scratch);
+  for (const Timeline& timeline : timelines) co_await prover.read_back(timeline, {}, packs);
 }
 
 Task<> follow_hollowing(Route& route, std::map<PackId, uint32_t> hollowed, std::vector<Timeline> timelines) {
@@ -171,7 +177,7 @@ Task<uint64_t> sweep(Route& route, Claim& claim, Duration delay, std::vector<Tim
     for (uint32_t version = 0; version <= kMaxPackVersion && batch.since + delay <= earliest; ++version)
       due += ObjectSet(batch.by_kind.at(version)) &= unneeded.at(version);
   }
-  if (!co_await can_do_without(route.to, due &= route.wanted, holdings, timelines)) {
+  if (!co_await can_do_without(route, due &= route.wanted, holdings, timelines)) {
     for (uint32_t version = 0; version <= kMaxPackVersion; ++version) unneeded.at(version) -= due;
   }
   std::vector<UnneededObjects> batches = claim.note().unneeded;
