@@ -17,6 +17,9 @@ constexpr size_t kReadMemory = 192 * kMiB;
 constexpr size_t kPiecesInRead = 100'000;
 constexpr size_t kBatchesAtOnce = 3;
 constexpr size_t kBytesInBatch = 16 * kMiB;
+constexpr uint64_t kChunk = 256 * kKiB;
+constexpr size_t kChunksAtOnce = 16;
+constexpr size_t kMemoryOfChunks = 16 * kMiB;
 constexpr size_t kMostKnownPacks = 100'000;
 constexpr Duration kReportEvery = 1min;
 
@@ -37,6 +40,7 @@ Prover::Prover(Bucket bucket, Scratch scratch)
     : bucket_(bucket),
       scratch_(std::move(scratch)),
       room_(scratch_.folder.empty() ? 0 : scratch_room(scratch_.folder, 0) / kScratchFiles),
+      chunks_(kMemoryOfChunks, [](const std::optional<Bytes>&) { return kChunk; }),
       directories_({*this, bucket.key}, kReadMemory, Urgency::kData),
       reader_(*this, bucket.key, kReadMemory, Urgency::kData),
       reading_(kBatchesAtOnce) {
@@ -55,6 +59,27 @@ Task<> Prover::open_cache() {
   }
 }
 
+// A frame is read in strips at first, and then whole. Chunks make that one download.
+Task<std::optional<Bytes>> Prover::read_in_chunks(std::string key, Range range, Urgency urgency) {
+  const uint64_t first = range.offset / kChunk;
+  Chain parts(((range.end() + kChunk - 1) / kChunk) - first);
+  bool is_absent = false;
+  co_await parallel_for(parts.size(), kChunksAtOnce, [&](size_t index) -> Task<> {
+    const Range place{(first + index) * kChunk, kChunk};
+    const std::pair name(key, place.offset);
+    const auto chunk =
+        co_await chunks_.get(name, [&] { return cache_.value().get_range(key, place, urgency); });
+    if (!*chunk) {
+      is_absent = true;
+      co_return chunks_.erase(name);
+    }
+    const Range part = range.within({place.offset, chunk->value().size()});
+    if (!part.empty()) parts[index] = chunk->value().slice(part.offset - place.offset, part.length);
+  });
+  if (is_absent) co_return std::nullopt;
+  co_return Bytes::copy_of(flatten(parts));
+}
+
 // Finding a hollowed pack takes a request for each version, so it remembers which are absent too.
 Task<std::optional<Bytes>> Prover::read(ReadObjectRequest request) {
   const auto pack = parse_stored_pack(request.key);
@@ -65,8 +90,13 @@ Task<std::optional<Bytes>> Prover::read(ReadObjectRequest request) {
   if (!known) known = std::make_shared<Versions>();
   const std::shared_ptr<Versions> absent = known;
   if (absent->test(pack->version)) co_return std::nullopt;
-  ObjectStore& store = cache_ ? *cache_ : bucket_.store;
-  std::optional<Bytes> content = co_await read_object(store, std::move(request));
+  std::optional<Bytes> content;
+  if (cache_ && request.part == ReadObjectRequest::Part::kRange) {
+    content = co_await read_in_chunks(request.key, {request.offset, request.length}, request.urgency);
+  } else {
+    ObjectStore& store = cache_ ? *cache_ : bucket_.store;
+    content = co_await read_object(store, std::move(request));
+  }
   if (!content) absent->set(pack->version);
   co_return content;
 }

@@ -42,6 +42,7 @@ class Prover : ReadingStore {
   using Versions = std::bitset<kMaxPackVersion + 1>;
 
   Task<std::optional<Bytes>> read(ReadObjectRequest request) override;
+  Task<std::optional<Bytes>> read_in_chunks(std::string key, Range range, Urgency urgency);
   Task<> open_cache();
   Task<> read_pieces(std::vector<Piece> pieces);
 
@@ -51,6 +52,7 @@ class Prover : ReadingStore {
   std::unique_ptr<File> file_;
   std::optional<standby::CachedStore> cache_;
   Semaphore opening_{1};
+  SharedCache<std::pair<std::string, uint64_t>, std::optional<Bytes>> chunks_;  // By key and offset.
   std::map<PackId, std::shared_ptr<Versions>> absent_;  // A read that forget() overtakes keeps the old one.
   FrameSource directories_;
   PackReader reader_;

@@ -1,10 +1,10 @@
 """A database's pages are stored as differences from older frames. Once one of those packs has been
 hollowed, the mirror reads back every piece that may lean on it, before it publishes a catalogue.
-`read_back()` in `src/node/mirror/copier.cc` does that with 64 MiB of memory and no scratch file. So once
-the bases exceed that, scattered pages each download a whole frame again from the second bucket. The mirror
-has no point of the group meanwhile, logs nothing, and begins the proof again if it is restarted.
+It did that with 64 MiB of memory and no scratch file. So once the bases exceeded that, scattered pages each
+downloaded a whole frame again from the second bucket.
 
-Right: a first `mirror --once` moves a few times the bucket's size. CONTROL=1 hollows no pack.
+Right: a first `mirror --once` moves about three times the bucket's size. MIB sets the volume's size, of which
+two thirds stay. CONTROL=1 hollows no pack.
 """
 
 import os
@@ -14,8 +14,9 @@ import time
 
 from case_lab import BIN, Lab, MiB, main, say
 
-SIZE, COMMITS, EDITS, PAGE, PORT = int(os.environ.get("MIB", 192)) * MiB, 40, 300, 8192, 7390
-MOST = 10  # It reads the first bucket, writes the second, and reads that: three times.
+SIZE, COMMITS, PAGE, PORT = int(os.environ.get("MIB", 288)) * MiB, 16, 8192, 7390
+EDITS = SIZE // PAGE // COMMITS // 2
+MOST = 4  # It reads the first bucket, writes the second, and reads that: three times.
 
 
 def moved():
@@ -25,10 +26,9 @@ def moved():
 @main
 def scenario():
     draw = random.Random(1)
-    words = [draw.randbytes(4).hex().encode() for _ in range(4000)]
-    data = bytearray(b" ".join(draw.choices(words, k=SIZE // 9 + 1))[:SIZE])
+    data = bytearray(b"".join(draw.randbytes(MiB) for _ in range(SIZE // MiB)))
     options = ["--store-latency", "1ms-5ms", "--store-errors", "0", "--store-list-delay", "0s"]
-    with Lab(*options, "--set", "node.cache_size=768MiB") as lab:
+    with Lab(*options, "--set", f"node.cache_size={4 * SIZE // MiB}MiB") as lab:
         lab.varve("group", "create", "g", "--keep", "none")
         lab.protect("h", f"g/v={lab.primary('v', data)}")
         lab.varve("wait", "g", "--protected")
@@ -40,7 +40,7 @@ def scenario():
                 data[at + 100 : at + 116] = draw.randbytes(16)
                 handle.pwrite(bytes(data[at : at + PAGE]), at)
             lab.varve("wait", "g", "--shipped")
-        for at in range(0, SIZE // 3, 2 * MiB):  # A table is dropped, so its packs are half dead.
+        for at in range(0, SIZE, 3 * MiB):  # A table is dropped, so every pack is a third dead.
             data[at : at + MiB] = bytes(MiB)
             handle.trim(MiB, at)
         handle.shutdown()
@@ -49,6 +49,7 @@ def scenario():
             lab.varve("group", "set", "g", "--keep-all", "2s", "--yes")
             time.sleep(6)
             say(lab.varve("gc").stdout.strip())
+            assert any((lab.home / "data/store/objects").rglob("hollowed/*")), "nothing was hollowed"
         for node in lab.nodes:  # The rest needs only the bucket, and loopback then carries nothing else.
             lab.kill(node)
         lab.kill(*lab.etcd)
@@ -75,6 +76,6 @@ def scenario():
         assert lab.restore("g@latest", from_store=True) == (0, {"v": data})
         return traffic > MOST * stored, (
             f"mirroring {stored / 1e6:.0f} MB moved {traffic / 1e6:.0f} MB,"
-            f" {traffic / stored:.0f} times that,"
+            f" {traffic / stored:.2f} times that,"
             f" in {took:.0f} s"
         )
