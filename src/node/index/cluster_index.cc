@@ -94,6 +94,11 @@ class ClusterIndex::Parts {
     });
   }
 
+  Task<> forget(IsCondemned is_condemned) {
+    co_await shard_.sampled().forget(is_condemned);
+    co_await shard_.spares().forget(is_condemned);
+  }
+
  private:
   Ticket ticket_of(uint64_t reservation) const { return {shard_.life(), reservation}; }
 
@@ -157,5 +162,6 @@ Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks, uint64_t rese
 }
 Task<> ClusterIndex::release(uint64_t reservation) { return parts_->release(reservation); }
 Task<> ClusterIndex::add(PackId pack, PackHooks hooks) { return parts_->add(pack, std::move(hooks)); }
+Task<> ClusterIndex::forget(IsCondemned is_condemned) { return parts_->forget(std::move(is_condemned)); }
 
 }  // namespace varve

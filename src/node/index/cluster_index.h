@@ -8,7 +8,7 @@
 #include "base/io/disk.h"
 #include "clients/net/rpc.h"
 #include "clients/s3/object_store.h"
-#include "node/index/index.h"
+#include "node/index/messages.h"
 #include "protocol/directory.h"
 #include "stored/format/cipher.h"
 
@@ -25,6 +25,9 @@ class ClusterIndex : public Index {
   Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t reservation, Duration patience) override;
   Task<> release(uint64_t reservation) override;
   Task<> add(PackId pack, PackHooks hooks) override;
+
+  // Drops the hooks of condemned packs from its own shard. It reads all the shard's files.
+  Task<> forget(IsCondemned is_condemned);
 
  private:
   class Parts;

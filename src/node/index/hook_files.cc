@@ -3,6 +3,8 @@
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
+#include "base/runtime/offload.h"
+
 namespace varve {
 namespace {
 
@@ -13,6 +15,9 @@ using boost::endian::store_little_u64;
 
 constexpr size_t kHeadSize = 24;
 constexpr size_t kEntrySize = 8;
+
+// A file is replaced once one entry in so many is dead.
+constexpr size_t kEntriesForOneDead = 4;
 
 }  // namespace
 
@@ -58,6 +63,29 @@ size_t read_hook_records(ByteView records, const std::function<bool(PackId, std:
     at += size;
   }
   return at;
+}
+
+Task<std::optional<std::vector<AddHooksRequest>>> read_survivors(Disk& disk, HookFile file,
+                                                                 const IsCondemned& is_condemned) {
+  const auto opened = co_await disk.open(hook_file_name(file));
+  const Bytes records = co_await opened->read(0, opened->size());
+  std::vector<AddHooksRequest> survivors;
+  size_t all = 0;
+  size_t dead = 0;
+  co_await offload(Pool::kDeferrable, [&] {
+    read_hook_records(records, [&](PackId pack, std::vector<HookEntry> entries) {
+      all += entries.size();
+      if (is_condemned(pack)) {
+        dead += entries.size();
+        return true;
+      }
+      AddHooksRequest& request = survivors.emplace_back(AddHooksRequest{pack});
+      (file.is_spare ? request.spares : request.entries) = std::move(entries);
+      return true;
+    });
+  });
+  if (dead * kEntriesForOneDead < all) co_return std::nullopt;
+  co_return survivors;
 }
 
 }  // namespace varve

@@ -16,4 +16,8 @@ Bytes encode_hook_record(PackId pack, std::span<const HookEntry> entries);
 // Goes through the sound records until `take` refuses one. Returns the length of those that it took.
 size_t read_hook_records(ByteView records, const std::function<bool(PackId, std::vector<HookEntry>)>& take);
 
+// The records of the packs that are not condemned, if enough others are for the file to be worth replacing.
+Task<std::optional<std::vector<AddHooksRequest>>> read_survivors(Disk& disk, HookFile file,
+                                                                 const IsCondemned& is_condemned);
+
 }  // namespace varve

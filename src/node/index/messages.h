@@ -65,6 +65,9 @@ inline std::vector<AddHooksRequest> share_out(const Owners& owners, PackId pack,
   return requests;
 }
 
+// Whether no new write may copy from a pack any more. Any thread may call it.
+using IsCondemned = std::function<bool(PackId)>;
+
 struct HookFile {
   bool is_spare = false;
   uint32_t number = 0;

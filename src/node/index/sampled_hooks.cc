@@ -8,6 +8,8 @@
 namespace varve {
 namespace {
 
+constexpr size_t kPacksInMove = 256;
+
 std::string file_name(uint32_t number) { return hook_file_name({.number = number}); }
 
 // Returns the length of the sound records.
@@ -124,6 +126,50 @@ Task<> SampledHooks::add(std::span<const AddHooksRequest> packs) {
     }
   }
   co_await append(flatten(records));
+}
+
+// A hook that has moved must not hide a newer pack's.
+Task<> SampledHooks::add_unknown(std::span<AddHooksRequest> packs, const IsCondemned& is_condemned) {
+  std::vector<Hook> hooks;
+  for (const AddHooksRequest& request : packs) {
+    for (const HookEntry& entry : request.entries) hooks.push_back(entry.hook);
+  }
+  const std::vector<std::optional<FrameId>> known = co_await find(hooks);
+  auto next = known.begin();
+  for (AddHooksRequest& request : packs) {
+    for (const HookEntry& entry : std::exchange(request.entries, {})) {
+      const std::optional<FrameId> frame = *next++;
+      if (!frame || is_condemned(frame->pack)) request.entries.push_back(entry);
+    }
+  }
+  co_await add(packs);
+}
+
+// The table goes first, so that the move pushes no other out. The file goes last, so that a crash loses
+// nothing.
+Task<> SampledHooks::forget(const IsCondemned& is_condemned) {
+  if (!loaded_) co_return;
+  std::vector<uint32_t> full;
+  for (size_t index = 0; index + 1 < generations_.size(); ++index)
+    full.push_back(generations_[index].number());
+  for (const uint32_t number : full) {
+    if (number < generations_.front().number()) continue;
+    auto survivors = co_await read_survivors(disk_, {.number = number}, is_condemned);
+    if (!survivors) continue;
+    {
+      const auto writing = co_await files_.acquire();
+      const auto turn = co_await tables_.acquire();
+      std::erase_if(generations_, [&](const Generation& each) { return each.number() == number; });
+    }
+    for (std::span<AddHooksRequest> left = *survivors; !left.empty();) {
+      const size_t count = std::min(left.size(), kPacksInMove);
+      co_await add_unknown(left.first(count), is_condemned);
+      left = left.subspan(count);
+    }
+    const auto writing = co_await files_.acquire();
+    if (file_) co_await file_->sync();
+    co_await disk_.remove(file_name(number));
+  }
 }
 
 }  // namespace varve

@@ -1,7 +1,8 @@
 // The sampled hooks of all packs, in generations that are filled one after the other.
 //
 // Lookups never touch the disk. Each generation has a file that lists what was added to it, which is read
-// back at the start. Past the limit on memory, the oldest generation goes.
+// back at the start. The live hooks of one that is partly dead move to the newest. Past the limit on memory,
+// the oldest generation goes.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,9 @@ class SampledHooks {
   // Every hook must be a sampled one. A disk that fails costs only the entries' survival.
   Task<> add(std::span<const AddHooksRequest> packs);
 
+  // Frees the memory and the files of condemned packs' hooks, in the generations that are full by now.
+  Task<> forget(const IsCondemned& is_condemned);
+
   size_t memory() const;
 
  private:
@@ -33,6 +37,7 @@ class SampledHooks {
   Task<> start_generation();
   Task<> append(Bytes records);
   Task<> drop_oldest();
+  Task<> add_unknown(std::span<AddHooksRequest> packs, const IsCondemned& is_condemned);
 
   Disk& disk_;
   size_t memory_limit_;

@@ -46,6 +46,18 @@ Task<> SpareHooks::add(std::span<const AddHooksRequest> packs) {
   }
 }
 
+Task<> SpareHooks::forget(const IsCondemned& is_condemned) {
+  const std::set<HookFile> files = co_await list_hook_files(disk_);
+  for (const HookFile& file : files) {
+    if (!file.is_spare || file == *files.rbegin()) continue;
+    const auto survivors = co_await read_survivors(disk_, file, is_condemned);
+    if (!survivors) continue;
+    co_await add(*survivors);
+    const auto turn = co_await writing_.acquire();
+    co_await disk_.remove(hook_file_name(file));
+  }
+}
+
 Task<> SpareHooks::clear() {
   const auto turn = co_await writing_.acquire();
   file_ = nullptr;

@@ -15,6 +15,9 @@ class SpareHooks {
   // Takes the `spares` of each. A disk that fails costs only those.
   Task<> add(std::span<const AddHooksRequest> packs);
 
+  // Frees the room of condemned packs' hooks, in all but the newest file.
+  Task<> forget(const IsCondemned& is_condemned);
+
   Task<> clear();
 
  private:

@@ -27,6 +27,7 @@
 #include "node/hosts/order_relay.h"
 #include "node/index/cluster_index.h"
 #include "node/log/log_service.h"
+#include "node/wiring/index_pruning.h"
 #include "protocol/cluster_client.h"
 
 namespace varve {
@@ -99,6 +100,7 @@ class WiredNode : public Node {
                   [this](const Identity& who) { return credentials_.is_revoked(who); }},
                  server_) {
     logs_->watch_store(store_watch_);
+    tasks_.spawn(prune_index(kv_, index_));
     serve_burials(kv_, parts.bucket, server_);
     serve_strays(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
@@ -167,6 +169,7 @@ class WiredNode : public Node {
   control::ControlService control_;
   control::WebhookService webhook_{{name_, kv_, *directory_, cluster_, audit_}, server_};
   DamageFollower damage_{cluster_};
+  Scope tasks_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "../reduce/estate.h"
 #include "base/util/defer.h"
 #include "node/index/cluster_index.h"
+#include "node/index/hook_files.h"
 #include "node/index/sampled_hooks.h"
 #include "node/index/spare_hooks.h"
 #include "world/sim_disk.h"
@@ -69,6 +70,53 @@ TEST_F(SampledHooksTest, DropsTheOldestToStayInItsMemory) {
     EXPECT_EQ(co_await count_known(sampled, 0, 10), 0U);
     EXPECT_EQ(co_await count_known(sampled, 20, 60), 40 * kPerPack);
     EXPECT_EQ((co_await disk_.list()).size(), 2U);
+  });
+}
+
+// The first ten packs last, and each later one for two rounds.
+TEST_F(SampledHooksTest, KeepsLastingPacksHoweverManyOthersAreCondemned) {
+  world_.run([&]() -> Task<> {
+    constexpr size_t kLimit = 1850 * kKiB;  // Too little for the first four generations.
+    constexpr uint32_t kInRound = 15;
+    uint32_t next = 10;
+    {
+      SampledHooks sampled(disk_, kLimit);
+      co_await sampled.load();
+      co_await add_packs(sampled, 0, next);
+      for (; next < 100; next += kInRound) {
+        co_await add_packs(sampled, next, next + kInRound);
+        co_await sampled.forget(
+            [&](PackId pack) { return pack.serial >= 10 && pack.serial + kInRound < next; });
+        EXPECT_EQ(co_await count_known(sampled, 0, 10), 10 * kPerPack);
+      }
+    }
+    SampledHooks sampled(disk_, kLimit);
+    EXPECT_TRUE(co_await sampled.load());
+    EXPECT_EQ(co_await count_known(sampled, 0, 10), 10 * kPerPack);
+    EXPECT_EQ(co_await count_known(sampled, next - (2 * kInRound), next), 2 * kInRound * kPerPack);
+    EXPECT_EQ(co_await count_known(sampled, 10, 25), 0U);
+  });
+}
+
+TEST_F(SampledHooksTest, SparesOfLastingPacksStayHoweverManyOthersAreCondemned) {
+  world_.run([&]() -> Task<> {
+    SpareHooks spares(disk_, kMiB);
+    for (uint32_t pack = 0; pack < 400; ++pack) {
+      const AddHooksRequest request{.pack = {7, pack}, .spares = std::vector<HookEntry>(kPerPack)};
+      co_await spares.add({&request, 1});
+      if (pack % 50 == 0) co_await spares.forget([](PackId each) { return each.serial % 40 != 1; });
+    }
+    std::multiset<uint32_t> kept;
+    for (const std::string& name : co_await disk_.list()) {
+      const auto file = co_await disk_.open(name);
+      read_hook_records(co_await file->read(0, file->size()),
+                        [&](PackId pack, const std::vector<HookEntry>&) {
+                          kept.insert(pack.serial);
+                          return true;
+                        });
+    }
+    for (uint32_t pack = 1; pack < 400; pack += 40) EXPECT_EQ(kept.count(pack), 1U) << pack;
+    EXPECT_LT(kept.size(), 70U);
   });
 }
 
