@@ -7,7 +7,8 @@
 namespace varve {
 namespace {
 
-constexpr uint64_t kMostAwaited = 50'000;  // They are in one value of etcd.
+// They are in one value of etcd, at about two bytes each. It is an hour's share of 180 million.
+constexpr uint64_t kMostAwaited = 250'000;
 
 // Never zero, which is the place before all.
 uint64_t place_of(PackId pack) {

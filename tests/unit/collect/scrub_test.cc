@@ -57,6 +57,20 @@ TEST(Scrub, APackWithoutAResultKeepsThePassOpenAndStarvesNoOther) {
   EXPECT_TRUE(pass.hear(pass.awaited()));
 }
 
+// Packs share their writers' serials with ten times as many objects of timelines.
+TEST(Scrub, AnHoursShareOfTheLargestEstateIsTakenAtOnceAndFitsInEtcd) {
+  constexpr uint64_t kShare = 120'000'000 / (30 * 24);
+  ObjectSet packs;
+  for (uint64_t writer = 1; writer <= 1200; ++writer) {
+    for (uint32_t index = 0; index < 150; ++index) packs.add({writer, index * 7200});
+  }
+  CollectorStatus status;
+  ScrubPass pass(status, packs);
+  pass.take(kShare);
+  EXPECT_EQ(pass.awaited().size(), kShare);
+  EXPECT_LT(encode(status).size(), 600 * kKiB);
+}
+
 TEST(Scrub, EachTimelineHasOneTurnInACycle) {
   for (uint64_t group = 1; group <= 50; ++group) {
     int turns = 0;
