@@ -8,7 +8,6 @@
 #include "node/collect/hold.h"
 #include "node/collect/hollow.h"
 #include "node/collect/kept_note.h"
-#include "node/collect/last_look.h"
 #include "node/collect/mark.h"
 #include "node/collect/old_checkpoints.h"
 #include "node/collect/pace.h"
@@ -24,8 +23,6 @@ using enum Collection::Kind;
 constexpr size_t kGroupsAtOnce = 32;
 constexpr Duration kThinPatience = 2min;
 constexpr Duration kLeaderPatience = 5s;
-constexpr Duration kRoutineLookLasts =
-    1min;  // So a backlog is thinned in steps, which a restart does not undo.
 
 // About what the marks of a sparse pack take.
 constexpr size_t kMemoryOfCandidate = 2 * kKiB;
@@ -411,20 +408,9 @@ Task<> Collection::ask_open_objects() {
 }
 
 // Returns what must stay of the group's history, once the records of damage name what must stay besides.
-Task<Retention> Collection::look_at_plan(const GroupInfo& group) {
+Task<Retention> Collection::look_at_plan(const GroupInfo& group, Looks& looks) {
   const Thinned planned = co_await ask_to_thin(cluster_, group.name, {.dry_run = true, .only_plans = true});
-  const auto turn = co_await looking_.acquire();
-  const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(group.name));
-  const LastLookRequest request{record.value.catalogue,
-                                group.policy,
-                                planned.plan,
-                                parts_.options.read_memory / kLooksAtOnce,
-                                settings_.kind == kRoutine ? kRoutineLookLasts : Duration::max(),
-                                ledger_.table.packs().encode(),
-                                id_};
-  std::optional<LastLook> answer = co_await upkeep_.ask(request);
-  if (!answer) answer = co_await take_last_look(parts_.bucket, request, intact_);
-  LastLook& look = *answer;
+  LastLook look = co_await looks.take(group, planned.plan);
   co_await record_damage(std::move(look.damage));
   if (look.to_keep != planned.plan) {
     report_.problems.push_back(
@@ -457,7 +443,9 @@ Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
   const std::set<GroupId> linked_before = co_await load_linked_groups(parts_.kv, era);
   std::set<GroupId> linked;
   std::map<GroupId, Timeline> thinned;
-  co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+  Looks looks(parts_, cluster_, upkeep_, ledger_.table.packs(), settings_.kind == kRoutine);
+  const size_t at_once = std::max(kGroupsAtOnce, Looks::kMostAtOnce * parts_.directory.nodes().all().size());
+  co_await parallel_for(groups.size(), at_once, [&](size_t index) -> Task<> {
     const GroupInfo& group = groups[index];
     if (linked_before.contains(group.id)) linked.insert(group.id);
     try {
@@ -472,7 +460,7 @@ Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
         linked.insert(group.id);
       }
       if (!request.dry_run && !group.policy.keep.empty() && parts_.options.takes_last_look)
-        request.at_least = co_await look_at_plan(group);
+        request.at_least = co_await look_at_plan(group, looks);
       thinned[group.id] = (co_await ask_to_thin(cluster_, group.name, std::move(request))).timeline.value();
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kNotFound)

@@ -5,8 +5,8 @@
 
 #include "node/collect/dispatcher.h"
 #include "node/collect/economy.h"
+#include "node/collect/looks.h"
 #include "node/collect/needs.h"
-#include "node/collect/sound_packs.h"
 #include "node/collect/stocktake.h"
 #include "protocol/cluster_client.h"
 
@@ -44,13 +44,11 @@ class Collection {
   uint64_t looked_at_bytes() const { return needs_.downloaded_bytes(); }
 
  private:
-  static constexpr size_t kLooksAtOnce = 4;
-
   Task<Roots> first_roots(uint32_t era);
   Task<Roots> current_roots();
   Task<std::map<GroupId, Timeline>> thin(uint32_t era);
   Task<> link_before_thinning(const GroupInfo& group);
-  Task<Retention> look_at_plan(const GroupInfo& group);
+  Task<Retention> look_at_plan(const GroupInfo& group, Looks& looks);
   Task<> ask_open_objects();
   Task<> examine();
   Task<> take_stock(const CondemnedObjects& condemned_before);
@@ -78,9 +76,6 @@ class Collection {
   Needs needs_;
   PackDispatcher dispatcher_;
   Stocktake stock_;
-  Semaphore looking_{kLooksAtOnce};
-  uint64_t id_ = runtime().random();
-  std::shared_ptr<SoundPacks::Shared> intact_ = std::make_shared<SoundPacks::Shared>();
   Semaphore recording_{1};
 
   Timestamp marked_at_;

@@ -127,6 +127,10 @@ class NodeCollector : public Collector {
       const auto alone = co_await reading_.acquire();
       co_return co_await answer_read_back(parts_.bucket, parts_.options.read_memory, std::move(request));
     });
+    const auto look = [this](const Identity&, auto request) { return looker_.serve(std::move(request)); };
+    server.handle<OpenLooksRequest>({Role::kNode}, look);
+    server.handle<LastLookRequest>({Role::kNode}, look);
+    server.handle<FindIntactRequest>({Role::kNode}, look);
     server.handle<SalvageRequest>({Role::kNode}, [this](const Identity&, SalvageRequest request) {
       return parts_.journal.salvage(request.group, request.from, std::min(request.max_bytes, 16 * kMiB));
     });
@@ -449,6 +453,7 @@ class NodeCollector : public Collector {
   UpkeepClient upkeep_;
   std::string reported_probe_;  // The failed one that this node's last collection has put in the status.
   PackQueue pack_queue_;
+  Looker looker_{parts_.bucket, routine_.bucket, parts_.options.read_memory, &cluster_};
   std::vector<std::string> lifecycle_rules_;
   Semaphore collecting_{1};
   Turn turn_{parts_.kv, "collection/turn", parts_.self};

@@ -14,7 +14,7 @@ namespace varve {
 
 struct CollectOptions {
   uint64_t uplink = 0;          // The cluster's, in bytes a second, if it is known.
-  bool takes_last_look = true;  // Not in the collector's benchmark, whose packs have no frames to read back.
+  bool takes_last_look = true;  // Only a test of thinning's other guards turns it off.
   bool automatic = true;
   size_t mark_memory = 128 * kMiB;
   size_t read_memory = 192 * kMiB;

@@ -238,8 +238,7 @@ void spare(const Drop& drop, const Retention& kept, Retention& plan) {
 
 }  // namespace
 
-Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
-                              std::shared_ptr<SoundPacks::Shared> shared) {
+Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request, SoundPacks& sound) {
   const Catalogue& catalogue = request.catalogue;
   const Timeline& timeline = catalogue.timeline;
   const Retention kept = co_await load_retention(bucket, timeline);
@@ -251,7 +250,6 @@ Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
       extended(catalogue.calendar, request.policy, state.first_point.value_or(until), until);
   std::vector<Drop> drops = find_drops(request.policy, calendar, state, kept, request.plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
-  SoundPacks sound(bucket, ObjectSet(request.entered), *shared);
   Readers readers{{bucket, sound, request.memory},
                   BlockCache(bucket),
                   {bucket.store, bucket.key, request.memory, Urgency::kBackground}};
@@ -266,6 +264,13 @@ Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request,
     }
   });
   co_return result;
+}
+
+Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request) {
+  Verdicts verdicts(bucket);
+  const ObjectSet entered(request.entered);
+  SoundPacks sound(entered, std::bind_front(&Verdicts::find_intact, &verdicts));
+  co_return co_await take_last_look(bucket, request, sound);
 }
 
 }  // namespace varve

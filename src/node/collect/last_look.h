@@ -25,12 +25,15 @@ struct LastLookRequest {
   Retention plan;
   uint64_t memory = 0;
   Duration time = Duration::max();  // After this, periods that it has not begun are left to the next look.
-  ObjectSet::Encoded entered;       // As SoundPacks takes them.
+  ObjectSet::Encoded entered;       // As SoundPacks takes them. Empty if an OpenLooksRequest has had them.
   uint64_t collection = 0;          // Drawn by each.
+  bool is_routine = false;
+  std::vector<Address> nodes;  // They share the verifying of packs. If there are none, it does all of that.
 };
 
-Task<LastLook> take_last_look(
-    Bucket bucket, const LastLookRequest& request,
-    std::shared_ptr<SoundPacks::Shared> shared = std::make_shared<SoundPacks::Shared>());
+Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request, SoundPacks& sound);
+
+// For a look that shares its verdicts with no other.
+Task<LastLook> take_last_look(Bucket bucket, const LastLookRequest& request);
 
 }  // namespace varve

@@ -6,12 +6,16 @@
 
 namespace varve {
 
+uint64_t count_open_extents(const Timeline& timeline) {
+  uint64_t count = 0;
+  for (const SegmentRef& segment : timeline.open.segments) count += segment.weight;
+  for (const LayerRef& layer : timeline.open.base.layers) count += layer.extents;
+  return count;
+}
+
 size_t cost_of_marking(const Timeline& timeline) {
   constexpr uint64_t kMostInShort = 20'000;
-  uint64_t weight = 0;
-  for (const SegmentRef& segment : timeline.open.segments) weight += segment.weight;
-  for (const LayerRef& layer : timeline.open.base.layers) weight += layer.extents;
-  return timeline.pages.empty() && weight <= kMostInShort ? 1 : kCostOfLongMark;
+  return timeline.pages.empty() && count_open_extents(timeline) <= kMostInShort ? 1 : kCostOfLongMark;
 }
 
 namespace {

@@ -12,6 +12,9 @@ constexpr size_t kShortTail = 4 * kKiB;
 
 constexpr size_t kMarksInReply = kMaxMessageSize / 3;
 
+// In the layers and segments of its open span.
+uint64_t count_open_extents(const Timeline& timeline);
+
 // Marking a short timeline is all round trips, so it costs 1, and any other this much.
 constexpr size_t kCostOfLongMark = 8;
 size_t cost_of_marking(const Timeline& timeline);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "node/access/credential_list.h"
-#include "node/collect/last_look.h"
 #include "node/collect/read_back.h"
 #include "node/collect/trace.h"
 #include "stored/catalogue/layout.h"
@@ -37,7 +36,11 @@ void UpkeepNode::serve(std::function<Task<typename Request::Reply>(Request)> han
 }
 
 UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listener> listener)
-    : bucket_(bucket), memory_(kBytesInHand), threads_(kRewritesAtOnce), reading_(kReadersAtOnce) {
+    : bucket_(bucket),
+      memory_(kBytesInHand),
+      threads_(kRewritesAtOnce),
+      reading_(kReadersAtOnce),
+      looker_(bucket, bucket, 2 * read_memory, nullptr) {
   server_.handle<UpkeepProbeRequest>({Role::kNode}, [this](const Identity&, UpkeepProbeRequest request) {
     return probe(std::move(request.key));
   });
@@ -47,12 +50,7 @@ UpkeepNode::UpkeepNode(Bucket bucket, size_t read_memory, std::unique_ptr<Listen
     const auto room = co_await reading_.acquire();
     co_return co_await answer_trace(bucket_, read_memory, std::move(request));
   });
-  serve<LastLookRequest>([this](LastLookRequest request) -> Task<LastLook> {
-    const auto room = co_await reading_.acquire();
-    if (std::exchange(collection_, request.collection) != request.collection)
-      intact_ = std::make_shared<SoundPacks::Shared>();
-    co_return co_await take_last_look(bucket_, request, intact_);
-  });
+  serve<LastLookRequest>([this](LastLookRequest request) { return looker_.serve(std::move(request)); });
   serve<VerifyPacksRequest>([this](VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
     const auto room = co_await reading_.acquire();
     co_return co_await answer_verify(bucket_, std::move(request));

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "clients/etcd/kv.h"
+#include "node/collect/looker.h"
 #include "node/collect/rewriter.h"
-#include "node/collect/sound_packs.h"
 
 namespace varve {
 
@@ -39,8 +39,7 @@ class UpkeepNode {
   Semaphore threads_;
   Semaphore reading_;
   std::map<std::pair<PackId, uint64_t>, Unsent> unsent_;  // With its checksum.
-  std::optional<uint64_t> collection_;                    // Of the last look.
-  std::shared_ptr<SoundPacks::Shared> intact_;
+  Looker looker_;
   bool is_proven_ = false;
   RpcServer server_;
   Scope tasks_;
