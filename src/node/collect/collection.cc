@@ -433,6 +433,13 @@ Task<> Collection::link_before_thinning(const GroupInfo& group) {
         "a page of its timeline is lost: put that object back, or give it up with `varve gc --accept-loss`");
 }
 
+Task<bool> Collection::can_thinning_wait(const GroupInfo& group) {
+  if (settings_.kind != kRoutine || group.policy.keep.empty()) co_return false;
+  const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(group.name));
+  const Timestamp all_since = record.value.catalogue.timeline.all_since;
+  co_return !is_thinning_due(group.policy.keep_all, all_since, parts_.logs.cluster_time());
+}
+
 // A group that cannot be thinned now only keeps more than it must.
 Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
   // A tier keeps one point of each period, which cannot be chosen while it is not known what a loss spoils.
@@ -449,6 +456,7 @@ Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
     const GroupInfo& group = groups[index];
     if (linked_before.contains(group.id)) linked.insert(group.id);
     try {
+      if (co_await can_thinning_wait(group)) co_return;
       if (awaits_check && !group.policy.keep.empty())
         throw Error(
             ErrorCode::kDamaged,

@@ -47,6 +47,7 @@ class Collection {
   Task<Roots> first_roots(uint32_t era);
   Task<Roots> current_roots();
   Task<std::map<GroupId, Timeline>> thin(uint32_t era);
+  Task<bool> can_thinning_wait(const GroupInfo& group);
   Task<> link_before_thinning(const GroupInfo& group);
   Task<Retention> look_at_plan(const GroupInfo& group, Looks& looks);
   Task<> ask_open_objects();

@@ -11,8 +11,13 @@ constexpr size_t kLargeLooksAtOnce = 4;
 // A look at so few extents is all round trips.
 constexpr uint64_t kMostInSmallLook = 20'000;
 
-// So a backlog is thinned in steps, which a restart does not undo.
-constexpr Duration kRoutineLookLasts = 1min;
+// So a backlog is thinned in steps, which a restart does not undo. Each step verifies its packs anew.
+Duration routine_look_lasts(const GroupPolicy& policy) {
+  return std::max<Duration>(1min, thinning_period(policy.keep_all) / 24);
+}
+
+// The upkeep node is given up on after twice as long.
+constexpr Duration kLongestAtUpkeepNode = 5min;
 
 }  // namespace
 
@@ -53,13 +58,15 @@ Task<LastLook> Looks::take(const GroupInfo& group, Retention plan) {
                           .policy = group.policy,
                           .plan = std::move(plan),
                           .memory = memory_for(catalogue.timeline),
-                          .time = opening_.is_routine ? kRoutineLookLasts : Duration::max(),
+                          .time = opening_.is_routine ? routine_look_lasts(group.policy) : Duration::max(),
                           .entered = opening_.entered,
                           .collection = opening_.collection,
                           .is_routine = opening_.is_routine};
   if (co_await upkeep_.is_usable()) {
     const auto turn = co_await at_upkeep_node_.acquire();
-    if (std::optional<LastLook> look = co_await upkeep_.ask(request)) co_return *std::move(look);
+    LastLookRequest brief = request;
+    if (brief.is_routine) brief.time = std::min(brief.time, kLongestAtUpkeepNode);
+    if (std::optional<LastLook> look = co_await upkeep_.ask(std::move(brief))) co_return *std::move(look);
   }
   co_await open();
   LastLookRequest shared = request;

@@ -16,6 +16,17 @@ constexpr Duration collection_period(Duration keep_all) {
   return std::min(kLongestCollectionPeriod, keep_all / 10);
 }
 
+// Thinning a group that has tiers verifies most packs of its working set, however few moments go. So routine
+// collections let those gather for this long. See journal/thinning-once-a-day.md.
+constexpr Duration thinning_period(Duration keep_all) { return std::clamp<Duration>(keep_all / 3, 1ns, 24h); }
+
+// `all_since` is its timeline's. The periods are the calendar's, so that groups which share packs are thinned
+// by the same collection.
+constexpr bool is_thinning_due(Duration keep_all, Timestamp all_since, Timestamp time) {
+  const Duration period = thinning_period(keep_all);
+  return all_since.time_since_epoch() / period != (time - keep_all).time_since_epoch() / period;
+}
+
 // In bytes a second. `uplink` is zero if the config does not give it.
 constexpr double link_speed(uint64_t uplink) { return uplink > 0 ? static_cast<double>(uplink) : 400e6; }
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "clients/s3/forwarding_store.h"
+#include "node/collect/pace.h"
 #include "node/collect/verdicts.h"
 #include "unit/collect/packs.h"
 
@@ -115,6 +116,46 @@ TEST(Looks, KeepAWholePointOfEveryGroupWhicheverNodeDiesAmidThem) {
       }
     });
   }
+}
+
+TEST(Thinning, IsDueOnceADayAndAtOnceIfItIsBehindOrTheClockIsWrong) {
+  const Timestamp midnight(20'000 * 24h);
+  const Timestamp all_since = midnight - 72h + 10min;
+  EXPECT_FALSE(is_thinning_due(72h, all_since, midnight + 23h));
+  EXPECT_TRUE(is_thinning_due(72h, all_since, midnight + 24h));
+  EXPECT_TRUE(is_thinning_due(72h, all_since - 1h, midnight + 1h));
+  EXPECT_TRUE(is_thinning_due(72h, all_since, midnight - 1h));
+  EXPECT_TRUE(is_thinning_due(1h, all_since, midnight + 1h)) << "keep_all was shortened";
+  EXPECT_TRUE(is_thinning_due(0s, all_since, midnight));
+}
+
+TEST(Thinning, GathersRoutinelyForAThirdOfKeepAllButNotOnOrderOrWithoutTiers) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    constexpr Duration kKeepAll = 90s;
+    store.faults().verifies_in_place = true;
+    co_await site.collect_by_itself();
+    co_await site.create("tiered", {.keep_all = kKeepAll, .keep = {{10s, 24h}}});
+    co_await site.create("plain", {.keep_all = kKeepAll, .keep = {}});
+    std::map<std::string, std::set<Timestamp>> thinnings;
+    const auto note = [&](std::string group) -> Task<Duration> {
+      const Catalogue catalogue = co_await site.admin.call_any(CatalogueRequest{group}, kPatience);
+      thinnings[group].insert(catalogue.timeline.all_since);
+      co_return runtime().wall_time() - kKeepAll - catalogue.timeline.all_since;
+    };
+    const Instant began = now();
+    for (uint64_t round = 0; now() < began + (3 * kKeepAll); ++round, co_await sleep_for(2s)) {
+      for (const std::string group : {"tiered", "plain"}) {
+        co_await site.write(group, 0, noise(8 * kKiB, round));
+        if (now() > began + kKeepAll) EXPECT_LT(co_await note(group), kKeepAll / 3 + 20s);
+      }
+    }
+    EXPECT_THAT(thinnings["tiered"].size(), testing::AllOf(testing::Ge(6U), testing::Le(9U)));
+    EXPECT_GE(thinnings["plain"].size(), 15U);
+    for (int order = 0; order < 3; ++order, co_await sleep_for(7s)) {
+      co_await site.collect();
+      EXPECT_LT(co_await note("tiered"), 6s);
+    }
+  });
 }
 
 }  // namespace
