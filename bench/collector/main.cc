@@ -45,8 +45,8 @@ class Bench {
     // Its short retention makes collections follow each other.
     co_await admin_.call_any(CreateGroupRequest{{GroupId{2}, "pace", {.keep_all = 30s, .keep = {}}}},
                              kPatience);
-    fmt::print("{:<16}{:>9}{:>9}{:>8}{:>8}{:>10}{:>9}{:>8}{:>11}{:>9}{:>9}{:>10}\n", "", "packs", "objects", "s",
-               "CPU s", "requests", "MB down", "MB up", "most: req.", "MB down", "deleted", "verified");
+    fmt::print("{:<16}{:>9}{:>9}{:>8}{:>8}{:>10}{:>9}{:>8}{:>11}{:>9}{:>9}{:>10}\n", "", "packs", "objects",
+               "s", "CPU s", "requests", "MB down", "MB up", "most: req.", "MB down", "deleted", "verified");
     co_await measure("first");
     for (int settling = 0; settling < 2; ++settling) co_await measure("settling");
     co_await measure("nothing to free");
@@ -117,15 +117,17 @@ class Bench {
     Traffic all;
     Traffic most;
     for (const auto& machine : machines_) {
-      for (const auto count : {&Traffic::requests, &Traffic::downloaded, &Traffic::uploaded, &Traffic::verified}) {
+      for (const auto count :
+           {&Traffic::requests, &Traffic::downloaded, &Traffic::uploaded, &Traffic::verified}) {
         all.*count += machine->store.traffic.*count;
         most.*count = std::max(most.*count, machine->store.traffic.*count);
       }
     }
     const auto mb = [](uint64_t bytes) { return static_cast<double>(bytes) / 1e6; };
-    fmt::print("{:<16}{:>9}{:>9}{:>8.1f}{:>8.1f}{:>10}{:>9.1f}{:>8.1f}{:>11}{:>9.1f}{:>9}{:>10}\n", what, packs,
-               objects, to_seconds(status.took), cpu_seconds() - cpu, all.requests, mb(all.downloaded),
-               mb(all.uploaded), most.requests, mb(most.downloaded), status.last_report.deleted_objects, all.verified);
+    fmt::print("{:<16}{:>9}{:>9}{:>8.1f}{:>8.1f}{:>10}{:>9.1f}{:>8.1f}{:>11}{:>9.1f}{:>9}{:>10}\n", what,
+               packs, objects, to_seconds(status.took), cpu_seconds() - cpu, all.requests, mb(all.downloaded),
+               mb(all.uploaded), most.requests, mb(most.downloaded), status.last_report.deleted_objects,
+               all.verified);
     std::fflush(stdout);
   }
 

@@ -125,7 +125,7 @@ The leader copies the stretches into its catalogue, where readers of the store f
 
 No listing shows rot. But a moment can be whole after a spoiled point only if it has overwritten what is damaged. So the collector takes a *last look* (`node/collect/last_look.cc`): it asks the leader
 for its plan, and reads back what the moments that would go have overwritten of the point before them. The leader then drops no more than that plan. If the reading fails, the damage is put on record, with
-the first of those moments that can be read. That *stand-in* stays for as long as the record, and is listed as restorable unless a check finds that it may need a damaged pack. Pieces are not downloaded if the store [finds their packs intact](../../docs/upkeep.md#the-stores-own-checksums), and all their bases (`node/collect/sound_packs.cc`). Otherwise a look downloads and opens their frames and those of their bases, each once (`sound_frames.cc`). It rebuilds only the pieces that may lead to one that fails. No moment goes unread: after a minute a routine look begins no further period, and those stay whole until the next.
+the first of those moments that can be read. That *stand-in* stays for as long as the record, and is listed as restorable unless a check finds that it may need a damaged pack. Pieces are not downloaded if the store [finds their packs intact](../../docs/upkeep.md#the-stores-own-checksums), and all their bases (`node/collect/sound_packs.cc`). Otherwise a look downloads and opens their frames and those of their bases, each once (`sound_frames.cc`). It rebuilds only the pieces that may lead to one that fails. No moment goes unread: after a 24th of the time between two thinnings, or a minute if that is more, a routine look begins no further period, and those stay whole until the next.
 
 ## Starting over
 

@@ -4,7 +4,7 @@
 
 ## Copying and deleting
 
-It copies 32 groups at a time, and strays within about a minute. It verifies each pack before storing it, and reads each timeline object back. Where a pack is compacted or absent, it first reads back every piece that may need it. After an adoption it proves all points again.
+It copies 32 groups at a time, and strays within about a minute. It verifies each pack before storing it, and reads each timeline object back. Where a pack is compacted or absent, it first reads back every piece that may need it. After an adoption it proves all points again. Between two audits it remembers which packs it has, so only an audit notices that its own bucket has lost one.
 
 An audit runs three times in each `--delete-after`, and at least daily. It lists both buckets, reads the mirror's timelines and the directory of each pack, and verifies at least 64 packs. It takes over compacted packs once every point has been read through them. Old bases of deltas are freed only when no frame names them.
 

@@ -1,5 +1,6 @@
 #include "node/collect/looks.h"
 
+#include "node/catalogue/records.h"
 #include "node/collect/mark.h"
 #include "node/collect/pace.h"
 

@@ -73,28 +73,28 @@ TEST_F(SampledHooksTest, DropsTheOldestToStayInItsMemory) {
   });
 }
 
-// The first ten packs last, and each later one for two rounds.
+// The first five packs last, and each later one for two rounds.
 TEST_F(SampledHooksTest, KeepsLastingPacksHoweverManyOthersAreCondemned) {
   world_.run([&]() -> Task<> {
     constexpr size_t kLimit = 1850 * kKiB;  // Too little for the first four generations.
     constexpr uint32_t kInRound = 15;
-    uint32_t next = 10;
+    uint32_t next = 5;
     {
       SampledHooks sampled(disk_, kLimit);
       co_await sampled.load();
       co_await add_packs(sampled, 0, next);
-      for (; next < 100; next += kInRound) {
+      for (; next < 105; next += kInRound) {
         co_await add_packs(sampled, next, next + kInRound);
         co_await sampled.forget(
-            [&](PackId pack) { return pack.serial >= 10 && pack.serial + kInRound < next; });
-        EXPECT_EQ(co_await count_known(sampled, 0, 10), 10 * kPerPack);
+            [&](PackId pack) { return pack.serial >= 5 && pack.serial + kInRound < next; });
+        EXPECT_EQ(co_await count_known(sampled, 0, 5), 5 * kPerPack);
       }
     }
     SampledHooks sampled(disk_, kLimit);
     EXPECT_TRUE(co_await sampled.load());
-    EXPECT_EQ(co_await count_known(sampled, 0, 10), 10 * kPerPack);
+    EXPECT_EQ(co_await count_known(sampled, 0, 5), 5 * kPerPack);
     EXPECT_EQ(co_await count_known(sampled, next - (2 * kInRound), next), 2 * kInRound * kPerPack);
-    EXPECT_EQ(co_await count_known(sampled, 10, 25), 0U);
+    EXPECT_EQ(co_await count_known(sampled, 5, 25), 0U);
   });
 }
 
