@@ -91,3 +91,28 @@ Let two nodes keep each base that a commit has leaned on, until a later verdict 
 It mends the earlier moments on that base too. As with the held writes, the store alone lacks them until the verdict.
 
 So "no design closes it without reading several times what the cluster uploads" is not shown. The price is disk, and a second copy of the bases in use. This is reasoned, and the row stays.
+
+## What keeping the bases would cost
+
+We had hoped that W is small, since the disk cache holds only what is likely to come back. So we counted it, in `reducer-bench` on 6.0 GB of the burst's mix, which leaves about 2.3 GB on the volumes. Each row is one run.
+A pack counts as in use from its upload until the last batch that leans on it. No node can know that moment, so these are floors.
+
+| Disk cache | All packs | Those that a later batch leans on | The most in use at once |
+| --- | --- | --- | --- |
+| 157 MB, a fifteenth | 1,001 MB | 975 MB | 723 MB |
+| All of the data | 786 MB | 779 MB | 779 MB |
+
+So W is three quarters of all that was uploaded, and 4.6 times the disk cache. One row in a slice keeps a whole pack in use, and that pack keeps its own bases. Two copies take nine times the cache, or three fifths of the data itself.
+
+| Who pays | Price |
+| --- | --- |
+| More flash | By that proportion, 9 TB beside a node's 1 TB, and every pack crosses the local network once more. The appliances would hold most of the estate, which is what the store is for |
+| The same flash, of which slices get a tenth | The ratio falls from 6.20 to 3.64, as measured with a cache of 16 MiB. With a quarter it is 4.02, and with half 4.95. The burst needs 7.5 |
+| Keep only the frames that were used | Less than W, but it cannot be stored again as that pack. Each leaning pack would have to be rebuilt, and the moments stay spoiled by the base's other frames |
+
+And it would not close the row. Until the next verdict the store alone still lacks those writes, which is what the test asks of a shipped write, and what counts once the site is lost.
+
+Parity inside each pack was weighed too. For 2 or 3% more uploads it would let readers mend a small rot from the store alone. It does nothing for a pack that is cut short, overwritten or deleted, so the row would stay.
+
+What is left is the choice that a site has already: the upload cache keeps the newest bases on one node, and a check puts a rotten one back from there. A mirror keeps all of them, on storage that is as cheap as the store's. `store.verify_bases` closes the row for those who can pay for the reading.
+So the default stays as it is.
