@@ -43,3 +43,18 @@ A lone block of 4 KiB cost a read of 256 KiB, and 64 KiB were sent for it and ch
 | One in each 32 KiB | 2 MiB | 256 KiB | 2 MiB | The same |
 
 Runs of zeros under 16 KiB stay in their write: a record costs more in the journal and the timeline than the reducer's step for them. Extents that lie close together still share a read, since reading a hole costs no I/O, and asking for each extent costs a trip to a thread.
+
+## Gzip files at rest
+
+A first copy of the burst's volumes has rotated logs, whose text repeats nothing. One run each, on an idle machine:
+
+| | Gzip is | Ratio | CPU s/GB | MB/s, first to last |
+| --- | --- | --- | --- | --- |
+| The reducer alone, at zstd 4 | Unfolded | 3.90 | 29.6 | |
+| | Left alone | 3.88 | 16.5 | |
+| A node of 12 cores, whose uplink is the limit, mostly at zstd 6 | Unfolded | 4.45 | 49.6 | 133 |
+| | Left alone | 4.24 | 32.6 | 129 |
+
+So it pays while there are cores to spare for a stronger codec, and is pure loss when there are not. Copies now keep their deflate streams while the dial says that the cores are the limit. That switch was not timed by itself.
+
+Going by each volume's yield would need no flag on a write. But a volume remembers its yield for a GiB of writes, so its first copy would bar the gzip files that it writes next, which match its logs almost wholly.

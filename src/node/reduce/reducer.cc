@@ -198,7 +198,7 @@ class Reducer::Pipeline {
     if (now() < plain_until_) {
       for (HostWrite& write : writes) write.is_refresh = true;
     } else if (dial_.effort() > kLowestEffort) {
-      folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding());
+      folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding(), dial_.is_pressed());
     }
     // Each lane costs a request to the store, so a node that keeps up has only one.
     const size_t lanes = calls_.size() > 1 ? options_.cores : 1;

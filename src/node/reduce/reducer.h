@@ -24,6 +24,7 @@ struct HostWrite {
   uint64_t offset = 0;
   Bytes content;
   bool is_refresh = false;  // Stored whole, to let go of the old frames that hold it.
+  bool is_copy = false;     // Of what the volume held before, as in a first copy.
 };
 
 // A clash costs bytes only.

@@ -115,7 +115,8 @@ void unfold_blocks(Job& job) {
 // One batch.
 class Unfolder::Pass {
  public:
-  Pass(Unfolder& owner, std::span<const HostWrite> writes) : owner_(owner), writes_(writes) {}
+  Pass(Unfolder& owner, std::span<const HostWrite> writes, bool inflates_copies)
+      : owner_(owner), writes_(writes), inflates_copies_(inflates_copies) {}
 
   Task<std::vector<FoundFold>> run(std::vector<size_t> indexes, size_t volumes_at_once) {
     const auto place = owner_.passes_.insert(owner_.passes_.end(), this);
@@ -184,8 +185,11 @@ class Unfolder::Pass {
     const size_t most_text = std::min(
         {volume.bytes * kMostExpansion, most_content_, habit_of(volume).work_credit() / kLeastWorkPerByte});
     co_await offload(Pool::kCompute, [&] {
+      const bool inflates = inflates_copies_ || !std::ranges::all_of(volume.writes, [&](size_t index) {
+                              return writes_[index].is_copy;
+                            });
       volume.tracks = join_into_tracks(writes_, std::move(volume.writes));
-      volume.deflate = find_deflate(volume.tracks, std::move(unfinished), most_text);
+      if (inflates) volume.deflate = find_deflate(volume.tracks, std::move(unfinished), most_text);
     });
     charge(volume, volume.deflate.work);
     if (!volume.deflate.unfinished.empty())
@@ -211,14 +215,15 @@ class Unfolder::Pass {
 
   Unfolder& owner_;
   std::span<const HostWrite> writes_;
+  bool inflates_copies_;
   size_t content_ = 0;
   size_t most_content_ = 0;
   bool knows_volumes_ = false;
   std::set<uint64_t> to_follow_;
 };
 
-Task<std::vector<FoundFold>> Unfolder::unfold(std::span<const HostWrite> writes,
-                                              std::optional<double> cores) {
+Task<std::vector<FoundFold>> Unfolder::unfold(std::span<const HostWrite> writes, std::optional<double> cores,
+                                              bool cores_are_the_limit) {
   if (cores) spare_work_.set_limits(*cores * kWorkInSecond, *cores * kWorkInSecond * kLongestSaving);
   spare_work_.refill(now());
   // Work is charged when it is done, so each volume that is begun may overdraw.
@@ -226,7 +231,7 @@ Task<std::vector<FoundFold>> Unfolder::unfold(std::span<const HostWrite> writes,
   std::vector<FoundFold> found;
   co_await suspects_.watch(writes, [&](std::vector<size_t> admitted) -> Task<> {
     try {
-      found = co_await Pass(*this, writes).run(std::move(admitted), volumes_at_once);
+      found = co_await Pass(*this, writes, !cores_are_the_limit).run(std::move(admitted), volumes_at_once);
     } catch (const std::exception& error) {
       spdlog::error("a batch is stored as it came, since unfolding it failed: {}", error.what());
     }

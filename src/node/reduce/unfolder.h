@@ -20,8 +20,10 @@ class Unfolder {
 
   // Calls may overlap, and are made in the order of their writes. With `cores`, it keeps about so many busy
   // at most, and the volumes that save most for their work are served first. Each fold has been refolded and
-  // compared. Two may cover the same bytes.
-  Task<std::vector<FoundFold>> unfold(std::span<const HostWrite> writes, std::optional<double> cores);
+  // compared. Two may cover the same bytes. While the cores are the limit, copies keep their deflate streams:
+  // data at rest seldom repeats that text, and only a codec that takes more time still would gain by it.
+  Task<std::vector<FoundFold>> unfold(std::span<const HostWrite> writes, std::optional<double> cores,
+                                      bool cores_are_the_limit = false);
 
   // What a volume's folds turned out to save.
   void saved(uint64_t volume, size_t bytes) { habits_.of(volume).saved(bytes); }

@@ -281,6 +281,19 @@ TEST_F(Folds, AGzipFileIsFollowedThroughBatchesThatAreUnfoldedAtOnce) {
   });
 }
 
+TEST_F(Folds, ACopyKeepsItsGzipFilesWhileTheCoresAreTheLimit) {
+  world_.run([&]() -> Task<> {
+    std::vector<HostWrite> writes = writes_of(deflated(kGzip, 6)(rows(100 * kKiB, 3)), 0, kMiB);
+    for (const bool is_copy : {false, true}) {
+      for (const bool are_the_limit : {false, true}) {
+        writes[0].is_copy = is_copy;
+        EXPECT_EQ((co_await Unfolder(kGiB).unfold(writes, {}, are_the_limit)).empty(),
+                  is_copy && are_the_limit);
+      }
+    }
+  });
+}
+
 TEST_F(Folds, AGzipFileWaitsThroughSmallBatchesOfOtherWrites) {
   world_.run([&]() -> Task<> {
     const Content file = deflated(kGzip, 6)(rows(kMiB, 3));
