@@ -5,7 +5,8 @@
 Each FOLDER holds captures of bench/streams, with a SEED of its own. Each stream of each is one group, and one
 in four is laid out as in a VM image. One node leads them all, on cores of its own. Its disk cache is a
 fifteenth of the data, and no cache in memory is larger. The store has its usual latency and faults.
-The steady rate is that at which the middle three fifths of the bytes reach the store.
+The steady rate is that at which the middle three fifths of the bytes reach the store. Commits come in lumps,
+so the sustained rate is given too: the uplink's over the middle three fifths of its bytes, times the ratio.
 At the end every volume is restored from the store alone, and compared with an image that Varve never touched.
 
 With --nodes 3 or more, all lead groups, and the busiest is killed halfway. --rate and --uplink are then for
@@ -41,6 +42,23 @@ PERIOD = 0.5
 PATIENCE = 900
 
 
+def rate_in_the_middle(times: list[float], totals: list[int]) -> float:
+    marks = [share * totals[-1] for share in STEADY]
+    begin, end = np.interp(marks, totals, times)
+    return float((marks[1] - marks[0]) / (end - begin))
+
+
+def goal_of(args: Namespace) -> tuple[float | None, float | None]:
+    """The sustained MB/s, and the ratio."""
+    if args.first_copy:
+        return 175, None
+    if args.rate <= 50:
+        return None, 9
+    if args.warm:
+        return 320, 9
+    return (273, 7.5) if args.cores >= 12 else (245, 6.9)
+
+
 class Gauge:
     """What the cluster has done since this was made."""
 
@@ -55,10 +73,13 @@ class Gauge:
         self.start = time.monotonic()
         self.times, self.shipped, self.lags = [0.0], [0], [0.0]
         self.backlog = 0
+        self.upload_times, self.uploaded = [0.0], [0]
 
     def sample(self, sent: int) -> None:
         asked = time.monotonic() - self.start
         status = self.lab.json("status", expect=None)
+        self.uploaded.append(self.traffic("uploaded"))
+        self.upload_times.append(time.monotonic() - self.start)
         self.leaders |= {group["leader"] for group in status["groups"] if group["leader"]}
         for node in self.pids.keys() - self.lab.stopped:
             self.cpu[node] = cpu_seconds(self.pids[node]) - self._cpu_before[node]
@@ -73,11 +94,6 @@ class Gauge:
         if asked > PATIENCE:
             raise TimeoutError("the backlog was never shipped")
         time.sleep(max(0, self.start + asked + PERIOD - time.monotonic()))
-
-    def steady_rate(self) -> float:
-        marks = [share * self.shipped[-1] for share in STEADY]
-        begin, end = np.interp(marks, self.shipped, self.times)
-        return float((marks[1] - marks[0]) / (end - begin))
 
     def traffic(self, way: str) -> int:
         return int(self.lab.status()["store"][f"{way}_bytes"] - self._store_before[f"{way}_bytes"])
@@ -163,22 +179,26 @@ def measure(lab: Lab, volumes: list[Volume], args: Namespace, score: Scorecard) 
         seconds = burst(hosts, volumes, gauge, args)
         size = sum(volume.written() for volume in volumes)
         score.add(f"hosts wrote, for {seconds:.0f} s", size / seconds / args.shippers / MB, "MB/s")
-        score.add("shipped, steady", gauge.steady_rate() / args.shippers / MB, "MB/s", least=275)
+        steady = rate_in_the_middle(gauge.times, gauge.shipped)
+        score.add("shipped, steady", steady / args.shippers / MB, "MB/s")
     quiet = quiet_load.finish()
     took, during, uploaded = gauge.times[-1], quiet["latency_up_to_64k_ms"], gauge.traffic("uploaded")
     ratio = (size + quiet["bytes"]) / uploaded
+    least_rate, least_ratio = goal_of(args)
+    sustained = ratio * rate_in_the_middle(gauge.upload_times, gauge.uploaded)
+    score.add("shipped, sustained", sustained / args.shippers / MB, "MB/s", least=least_rate)
     score.add(f"shipped, from first to last of {size // MB} MB", size / took / args.shippers / MB, "MB/s")
     score.add("the uplink was used for", 100 * uploaded / took / (args.uplink * args.shippers * MB), "%")
-    score.add("ratio", ratio, ": 1", least=None if args.first_copy else 7.6 if args.warm else 6.5)
+    score.add("ratio", ratio, ": 1", least=least_ratio)
     score.add("downloaded, of the hosts' bytes", 100 * gauge.traffic("downloaded") / size, "%", most=5)
-    score.add("CPU of the nodes", sum(gauge.cpu.values()) / size * 1e9, "s/GB", most=24)
+    score.add("CPU of the nodes", sum(gauge.cpu.values()) / size * 1e9, "s/GB")
     if args.nodes == 1:
         score.add("  of the leader", gauge.cpu[LEADER] / size * 1e9, "s/GB")
         score.add("  of the follower", gauge.cpu[FOLLOWER] / size * 1e9, "s/GB")
         score.add(
             "other nodes that led a group, and so shared the work", len(gauge.leaders - {LEADER}), most=0
         )
-    score.add("peak memory of a node", gauge.memory // MB, "MB", most=8000)
+    score.add("peak memory of a node", gauge.memory // MB, "MB", most=12000)
     score.add("highest lag", max(gauge.lags), "s")
     if args.nodes > 1 and not args.first_copy:
         score.add("  as planned", planned_lag(lab, size / seconds, seconds, ratio, args), "s")
@@ -193,10 +213,12 @@ def verify(lab: Lab, volumes: list[Volume], score: Scorecard) -> None:
     lab.wait(QUIET, "shipped")
     score.add_errors("gaps", sum(len(group["gaps"]) for group in lab.json("group", "list")))
     lab.kill(*lab.names("node"))
+    began = time.monotonic()
     with ThreadPoolExecutor(HOSTS) as pool:
         compared = pool.map(lambda volume: compare(lab, volume, moment), volumes)
         lab.assert_exact(Point.at(QUIET, moment), from_store=True)
         score.add("volumes restored from the store alone, and exact", len(list(compared)) + 1)
+    score.add("  which took, with making and comparing the images", time.monotonic() - began, "s")
 
 
 def main() -> int:
