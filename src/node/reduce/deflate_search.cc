@@ -1,8 +1,8 @@
 #include "node/reduce/deflate_search.h"
 
-#include <bitset>
 #include <cstring>
 
+#include "node/reduce/gzip_run.h"
 #include "node/reduce/sieve.h"
 
 namespace varve {
@@ -20,8 +20,6 @@ constexpr size_t kSampleSize = 512;
 constexpr size_t kBytesPerStart = 256;
 constexpr size_t kBytesPerGuess = 2 * kKiB;
 constexpr size_t kBytesPerGlance = 8;
-
-constexpr std::string_view kGzipMagic = "\x1f\x8b\x08";
 
 constexpr uint64_t kWorkPerByte = 4;
 
@@ -46,12 +44,6 @@ size_t size_of_wrapper(ByteView bytes) {
 [[gnu::always_inline]] inline auto may_begin_wrapper(Places at) {
   return ((at[0] == 0x78) & ((at[1] == 0x01) | (at[1] == 0x5e) | (at[1] >= 0x9c))) |
          ((at[0] == 'P') & (at[1] == 'K')) | ((at[0] == 0x1f) & (at[1] == 0x8b));
-}
-
-bool looks_compressed(ByteView bytes) {
-  std::bitset<256> seen;
-  for (const uint8_t byte : bytes.first(std::min(bytes.size(), kSampleSize))) seen.set(byte);
-  return seen.count() > 160;
 }
 
 // A stream may begin anywhere in a write, but goes on only at the start of one.

@@ -15,6 +15,8 @@ constexpr Duration kLongestLead = 3s;
 // In one batch. More of a well compressed file would unfold to more text than a batch may hold.
 constexpr uint64_t kLongestTurn = 32 * kMiB;
 
+uint64_t turn_in(uint64_t total) { return std::min(total / 2, kLongestTurn); }
+
 uint64_t sum_of(const std::vector<uint64_t>& parts) { return std::reduce(parts.begin(), parts.end()); }
 
 std::vector<uint64_t> parts_older_than(std::span<const GroupBacklog> backlogs, Duration cut) {
@@ -36,6 +38,18 @@ std::vector<uint64_t> oldest_parts(std::span<const GroupBacklog> backlogs, uint6
 
 }  // namespace
 
+// A turn takes at most the older half of a backlog.
+bool should_grow(std::span<const GroupBacklog> backlogs, uint64_t total, uint64_t most_ahead) {
+  uint64_t all = 0;
+  uint64_t in_long_turns = 0;
+  for (const GroupBacklog& backlog : backlogs) {
+    if (backlog.age >= kLongestLead) return false;
+    all += backlog.bytes;
+    if (backlog.bytes / 2 >= turn_in(total)) in_long_turns += backlog.bytes;
+  }
+  return in_long_turns < all / 2 && all / 2 < most_ahead;
+}
+
 std::vector<uint64_t> next_parts(std::span<const GroupBacklog> backlogs, uint64_t total,
                                  uint64_t most_ahead) {
   Duration oldest{};
@@ -55,7 +69,7 @@ std::vector<uint64_t> next_parts(std::span<const GroupBacklog> backlogs, uint64_
   std::ranges::stable_sort(order, std::greater{},
                            [&](size_t i) { return std::pair(backlogs[i].has_turn, backlogs[i].age); });
   std::vector<uint64_t> parts(backlogs.size());
-  const uint64_t turn = std::min(total / 2, kLongestTurn);
+  const uint64_t turn = turn_in(total);
   for (const size_t i : order) {
     parts[i] = std::min({allowed[i], std::max(turn, even[i]), total});
     total -= parts[i];

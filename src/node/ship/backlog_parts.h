@@ -18,6 +18,10 @@ struct GroupBacklog {
   bool has_turn = false;  // It was in the last batch.
 };
 
+// Whether backlogs that fill a batch should still grow, for longer turns. They do for a few seconds at most,
+// and to twice `most_ahead`.
+bool should_grow(std::span<const GroupBacklog> backlogs, uint64_t total, uint64_t most_ahead);
+
 // One for each backlog, and `total` bytes in all at most. No group gets further ahead of the oldest write
 // than a few seconds, nor than the time in which all of them wrote `most_ahead` bytes.
 std::vector<uint64_t> next_parts(std::span<const GroupBacklog> backlogs, uint64_t total, uint64_t most_ahead);

@@ -132,7 +132,8 @@ UplinkNeed Batcher::need() const {
 std::vector<Batcher::Share> Batcher::choose(bool backlogs) const {
   const LedLogs& logs = shared_.catalogue.logs;
   const Timestamp time = logs.cluster_time();
-  const Duration patience = logs.journal_pressure() >= kPressing ? batch_age_ / 16 : batch_age_;
+  const bool is_pressing = logs.journal_pressure() >= kPressing;
+  const Duration patience = is_pressing ? batch_age_ / 16 : batch_age_;
   const auto age = [&](const Share& share) {
     return std::chrono::abs(time - share.group->queue().untaken_since());
   };
@@ -143,8 +144,17 @@ std::vector<Batcher::Share> Batcher::choose(bool backlogs) const {
     offered += shares.emplace_back(group, untaken_size(*group)).bytes;
   }
   const uint64_t size = shared_.uploader.uplink().batch_bytes(batch_bytes_);
+  const auto backlogs_of = [&](std::span<const Share> some) {
+    std::vector<GroupBacklog> all;
+    for (const Share& share : some)
+      all.push_back({share.bytes, age(share), last_taken_.contains(share.group->log().group().id)});
+    return all;
+  };
+  const uint64_t most_ahead = journal_size_ / kTurnsInJournal;
+  const bool is_full =
+      offered >= size && (is_pressing || !should_grow(backlogs_of(shares), size, most_ahead));
   const auto is_due = [&](const Share& share) {
-    return offered >= size || share.group->is_hurried() || age(share) >= patience;
+    return is_full || share.group->is_hurried() || age(share) >= patience;
   };
   if (std::ranges::none_of(shares, is_due)) return {};
 
@@ -161,10 +171,7 @@ std::vector<Batcher::Share> Batcher::choose(bool backlogs) const {
 
   // A group that is nearly due goes along.
   std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
-  std::vector<GroupBacklog> due;
-  for (const Share& share : shares)
-    due.push_back({share.bytes, age(share), last_taken_.contains(share.group->log().group().id)});
-  const std::vector<uint64_t> parts = next_parts(due, left, journal_size_ / kTurnsInJournal);
+  const std::vector<uint64_t> parts = next_parts(backlogs_of(shares), left, most_ahead);
   for (size_t i = 0; i < shares.size(); ++i) {
     if (parts[i] > 0)
       chosen.push_back({shares[i].group, parts[i] == shares[i].bytes ? with_slack(parts[i]) : parts[i]});
@@ -223,7 +230,7 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
       for (const Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
         writes.push_back({window->group, record.volume, record.offset, record.payload,
-                          window->refreshes.contains(record.position)});
+                          window->refreshes.contains(record.position), record.is_copy});
       }
     }
   });

@@ -1,11 +1,15 @@
 #include "node/ship/window_queue.h"
 
 #include "base/util/defer.h"
+#include "node/reduce/gzip_run.h"
 
 namespace varve {
 namespace {
 
 constexpr uint64_t kReadSize = 4 * kMiB;
+
+// A window grows by up to this, and at most to twice its size, to take in the rest of a gzip file.
+constexpr uint64_t kMostForGzip = 16 * kMiB;
 
 void append(Window& window, Record record) {
   if (!record.may_follow(window.state.mark()))
@@ -101,13 +105,22 @@ Task<std::shared_ptr<Window>> WindowQueue::take(uint64_t max_bytes, Position unt
   const uint64_t rewinds = rewinds_;
   auto window = std::make_shared<Window>(Window{.group = log_.group().id, .after = taken(), .state = taken_});
   WholeSteps steps(*window);
-  for (uint64_t size = 0; (size < max_bytes || steps.is_in_step()) && steps.last() < until;) {
-    const uint64_t wanted = size < max_bytes ? std::min(kReadSize, max_bytes - size) : 1;
+  GzipRun gzip;
+  for (uint64_t size = 0; steps.last() < until;) {
+    uint64_t wanted = 1;
+    if (size < max_bytes) {
+      wanted = std::min(kReadSize, max_bytes - size);
+    } else if (gzip.is_open() && size - max_bytes < std::min(max_bytes, kMostForGzip)) {
+      wanted = std::min(kReadSize, max_bytes) / 16 + 1;
+    } else if (!steps.is_in_step()) {
+      break;
+    }
     std::vector<Record> records = co_await log_.read(steps.last() + 1, wanted);
     std::erase_if(records, [&](const Record& record) { return record.position > until; });
     if (records.empty()) break;
     for (Record& record : records) {
       size += record.payload.size() + kRecordMemory;
+      if (record.kind == RecordKind::kWrite) gzip.add(record.payload);
       steps.add(std::move(record));
     }
     log_.note_taken(window->state.position);

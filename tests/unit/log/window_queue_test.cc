@@ -22,5 +22,30 @@ TEST(WindowQueue, WhatIsTakenDoesNotWaitForLaterRecords) {
   });
 }
 
+TEST(WindowQueue, AWindowTakesInTheRestOfAGzipFileUpToTwiceItsSize) {
+  static constexpr size_t kPart = 64 * kKiB;
+  const auto parts_taken = [](std::string_view start, int parts) {
+    uint64_t taken = 0;
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(2);
+      TestHost host(cluster);
+      co_await host.attach();
+      host.attachment->append(make_write(0, Bytes(std::string(start) + std::string(kPart - 3, 'a'))));
+      for (int part = 1; part < parts; ++part) host.send(kPart);
+      for (int part = 0; part < 8; ++part)
+        host.attachment->append(make_write(0, Bytes(std::string(kPart, 'a'))));
+      co_await host.write();
+      const auto log = co_await cluster.log();
+      WindowQueue queue(*log);
+      queue.continue_from(log->released());
+      taken = (co_await queue.take(4 * kPart, log->committed().position))->write_bytes / kPart;
+    });
+    return taken;
+  };
+  EXPECT_EQ(parts_taken("abc", 6), 4);
+  EXPECT_EQ(parts_taken("\x1f\x8b\x08", 6), 7);
+  EXPECT_EQ(parts_taken("\x1f\x8b\x08", 12), 8);
+}
+
 }  // namespace
 }  // namespace varve

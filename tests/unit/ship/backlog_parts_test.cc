@@ -54,6 +54,17 @@ TEST(BacklogParts, GroupsTakeLongTurnsInFullBatchesAndNoneIsLeftBehind) {
   EXPECT_LE(drained.batches, 1.1 * 406e6 * 63 / kBatch);
 }
 
+TEST(BacklogParts, ShortTurnsGrowUnlessTheyAreOldOrFillTheJournal) {
+  const auto each = [](size_t groups, uint64_t bytes, Duration age) {
+    return std::vector(groups, GroupBacklog{bytes, age});
+  };
+  EXPECT_TRUE(should_grow(each(8, 16 * kMiB, 500ms), kBatch, kGiB));
+  EXPECT_FALSE(should_grow(each(8, 64 * kMiB, 2s), kBatch, kGiB));
+  EXPECT_FALSE(should_grow(each(1, kBatch, 500ms), kBatch, kGiB));
+  EXPECT_FALSE(should_grow(each(8, 16 * kMiB, 3s), kBatch, kGiB));
+  EXPECT_FALSE(should_grow(each(8, 16 * kMiB, 500ms), kBatch, 64 * kMiB));
+}
+
 TEST(BacklogParts, ASmallJournalShortensTheTurns) {
   EXPECT_LE(drain(std::vector(10, 40e6), 400'000'000).longest_lead, 1050ms);
 }
