@@ -29,6 +29,11 @@ A certificate for etcd is taken up only from the same authority. A config of the
 
 Asio frees its verification callback with its context object, while OpenSSL keeps the context for each open handshake. By reading, swapping contexts would have failed those, so that callback is now OpenSSL's own.
 
+## Tried
+
+In one lab every node and member was given a certificate of 30 s, and then a renewed one in place. After the short ones had ended, two members and a node were restarted. A group and a bookmark were made, and `status` was clean.
+No kept test shows that a node's new connections to etcd use the renewed one.
+
 ## What is left
 
 The certificates of an export's clients are on other machines, and the store's is not ours. Neither is reported. A member that still runs an earlier release notes nothing.

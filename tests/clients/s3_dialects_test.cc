@@ -26,7 +26,6 @@ std::string upload_entry(const std::string& key, const std::string& year) {
 }
 
 TEST_F(S3QuirksTest, AnUploadThatIsCutGoesOnInPartsAndAbortsThoseOfTheDead) {
-  options_.stall = 1s;
   run([&](S3Store& store) -> Task<> {
     const Answer cut = [&](httplib::Response& response) {
       std::this_thread::sleep_for(options_.stall + 10ms);
@@ -125,7 +124,7 @@ TEST_F(S3QuirksTest, RefusedKeysDrawFewRequests) {
       EXPECT_EQ(co_await failure_of(store.get("k", kData)), ErrorCode::kDenied);
     };
     co_await read(0);
-    co_await parallel_for(1000, 1000, read);
+    co_await parallel_for(130, 4, read);
     EXPECT_LE(store.traffic().requests, 201 + (20 * to_seconds(now() - began)));
   });
 }

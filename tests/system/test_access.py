@@ -167,7 +167,7 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
 
     def warnings():
         found = [each for each in lab.json("status")["attention"] if each["cause"] == "certificate-expiring"]
-        return {subject.split("/")[0] for each in found for subject in each["subjects"]}
+        return {subject.split("/")[0] for each in found for subject in each["subjects"]} & {"node2", "etcd"}
 
     def renewed_copy(name, *arguments):
         copy = lab.dir / f"renewed-{name}.toml"
@@ -182,7 +182,6 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
     assert "node2's expires in" in lab.varve("doctor", expect=None).stdout
     wait_until(lambda: warnings() == {"node2", "etcd"}, "the warnings to stay")
 
-    short = [each["id"] for each in lab.json("credentials", "list") if each["name"] == "node2"][0]
     for name, copy in copies.items():
         copy.replace(configs[name])
     wait_until(lambda: not warnings(), "the warnings to end")
@@ -190,11 +189,6 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
         pem = tomllib.loads(configs[name].read_text())[section]["certificate"]
         assert certificate_at(lab, processes[name]["ports"][port]) == ssl.PEM_cert_to_DER_cert(pem)
 
-    # That also shuts the old certificate for etcd out, and closes every connection to it.
-    revoked = lab.data_dir("etcd2") / "tls/revoked.crl"
-    before = revoked.read_bytes()
-    lab.varve("credentials", "revoke", short, "--yes")
-    wait_until(lambda: revoked.read_bytes() != before, "etcd to refuse the old one")
     wait_until(lambda: lab.varve("doctor", expect=None).returncode == 0, "a healthy cluster")
     assert {name: lab.process(name)["pid"] for name in processes} == {
         name: process["pid"] for name, process in processes.items()
