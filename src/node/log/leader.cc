@@ -85,9 +85,12 @@ void Leader::resume(const NewEpoch& next) {
   store_notes_.doubt_closed_epochs();
   since_snapshot_ = 0;
   epoch_began_ = now();
+  context_.notes->hear_of_news();
   const StreamId stream{group_.id, placement_.open.epoch};
   const auto commit = [this, stream](std::span<const Record> records) {
+    const Position last_news = committed_.last_news;
     for (const Record& record : records) committed_.apply(record);
+    if (committed_.last_news != last_news) context_.notes->hear_of_news();
     note_progress();
     for (const Record& record : records) context_.recent.add(stream, record);
   };

@@ -39,6 +39,8 @@ class Leader : public GroupLog {
   // append() may be called once has_room(), or from the return of wait_for_room(), until the caller next
   // waits. Both waits throw kNotLeader, and the first throws kUnavailable at `deadline`.
   bool has_room() const;
+  // No record waits for its copies, and none for room.
+  bool is_idle() const { return head_.position == committed_.position && !is_out_of_room_; }
   Task<> wait_for_room(Instant deadline);
   Position append(Record record, bool is_in_step = false);
   Task<> wait_until_committed(Position position);

@@ -117,6 +117,7 @@ Task<> LogNotes::cover(const Leader& leader, Timestamp time) {
         throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", leader.group().name);
     } else {
       wanted_[group] = std::max(wanted_[group], time);
+      has_news_ = true;
       asked_.notify();
     }
     co_await changed_.wait_for(kLookEvery);
@@ -132,7 +133,11 @@ bool LogNotes::has_made(GroupId group, const LogNote& note) const {
 Task<> LogNotes::run() {
   while (true) {
     if (!revision_) co_await reload();
-    while (!sent_ && !is_any_due(false)) co_await asked_.wait_for(kLookEvery);
+    has_news_ = true;
+    while (!sent_ && !(has_news_ && is_any_due(false))) {
+      has_news_ = false;
+      co_await asked_.wait_for(kLookEvery);
+    }
     if (!sent_) sent_ = draft();
     const Instant began = now();
     revision_ = co_await replace(context_.kv, notes_key(context_.self), revision_.value(), sent_.value());

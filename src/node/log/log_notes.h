@@ -33,6 +33,9 @@ class LogNotes {
   // Whether this process remembers making it. If so it is of the log that this process has.
   bool has_made(GroupId group, const LogNote& note) const;
 
+  // A log has committed a change, or begun an epoch. Until one does, none is looked at.
+  void hear_of_news() { has_news_ = true; }
+
  private:
   using Notes = std::map<GroupId, LogNote>;
 
@@ -50,6 +53,7 @@ class LogNotes {
   std::optional<Revision> revision_;  // Of `stored_`, unless the key must be read again.
   std::optional<Notes> sent_;  // It may land at any time while that revision lasts, so no other is sent.
   std::map<GroupId, Timestamp> wanted_;
+  bool has_news_ = false;
   Signal asked_;
   Signal changed_;
   Scope tasks_;

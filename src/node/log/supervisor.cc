@@ -16,6 +16,10 @@ constexpr Duration kReviewInterval = 20ms;
 constexpr Duration kReviewIntervalForEachLog = 200us;
 constexpr Duration kLongestReviewInterval = 100ms;
 
+// Less often still if nothing waits for the log.
+constexpr Duration kQuietIntervalForEachLog = 1ms;
+constexpr Duration kLongestQuietInterval = 400ms;
+
 constexpr size_t kUrgentAttempts = 3;
 constexpr Duration kLongestRetryPause = 250ms;
 constexpr Duration kRepairInterval = 1s;
@@ -77,7 +81,7 @@ Supervisor::Supervisor(LogContext& context, const OutlierCheck& outlier_check)
   tasks_.spawn([this]() -> Task<> {
     while (true) {
       co_await context_.peers.lost().wait();
-      next_review_ = now();
+      next_review_ = next_full_review_ = now();
       woken_.notify();
     }
   });
@@ -131,7 +135,13 @@ Task<> Supervisor::run() {
     if (now() >= next_review_) {
       const Duration interval = kReviewIntervalForEachLog * static_cast<int64_t>(concerns_.size());
       next_review_ = now() + std::clamp(interval, kReviewInterval, kLongestReviewInterval);
-      for (const auto& [id, group] : concerns_) review(id, *group);
+      const bool is_full = now() >= next_full_review_;
+      if (is_full)
+        next_full_review_ =
+            now() + std::min(kQuietIntervalForEachLog * std::ssize(concerns_), kLongestQuietInterval);
+      for (const auto& [id, group] : concerns_) {
+        if (is_full || !group->is_quiet()) review(id, *group);
+      }
       find_peers_without_etcd();
     }
     slots_.serve_lines([&](GroupId id) {
@@ -149,6 +159,11 @@ void Supervisor::find_peers_without_etcd() {
   });
   if (std::exchange(without_etcd_, found) == found) return;
   for (const auto& [key, current] : placements_.all()) note_change(id_from(key));
+}
+
+bool Supervisor::Group::is_quiet() const {
+  if (!led.leader) return !orphaned_at;
+  return !halted_since && led.leader->is_idle();
 }
 
 void Supervisor::review(GroupId id, Group& group) {

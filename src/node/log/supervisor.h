@@ -81,6 +81,8 @@ class Supervisor {
     std::string last_complaint;
     Scope repairing;
     Scope finding_successor;
+
+    bool is_quiet() const;
   };
 
   Task<> run();
@@ -127,6 +129,7 @@ class Supervisor {
   std::set<GroupId> changed_;            // Since follow_changes().
   std::set<NodeName> without_etcd_;
   Instant next_review_;
+  Instant next_full_review_;
   Scope tasks_;
 };
 
