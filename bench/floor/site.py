@@ -10,6 +10,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 from bench.common import folder_in_memory
 from bench.peers.subjects import Served, prefill, serve_groups
 from lab.harness.estate import Lab
@@ -127,3 +129,13 @@ def sleeps_of(pid: int) -> int:
         with suppress(OSError):
             count += int(status.read_text().split("\nvoluntary_ctxt_switches:")[1].split()[0])
     return count
+
+
+def queued_seconds(pid: int) -> float:
+    """For how long its first thread, which runs the loop, could have run but had no core."""
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+
+
+def stolen_seconds() -> float:
+    """What the host of this virtual machine has taken from its cores."""
+    return float(psutil.cpu_times().steal)

@@ -35,9 +35,9 @@ SHORT_RUNS = [
     "failover --each 1 --calm 1 --rate 1MB/s",
     "features --sizes small --runs 1 --store-latency 2ms-10ms",
     "first_read --writes 2000 --moments 1",
-    "floor --jobs commit8k-log steady --subjects floor --one-disk --shared-cores --rounds 1 --seconds 0.5 "
+    "floor --jobs commit8k-log steady burst --subjects floor --one-disk --shared-cores --rounds 1 "
     "--warm-up 0 --journal-size 64MiB --volume-size 8 --steady-seconds 1 --rate 2 --nodes 3 --groups 2 "
-    "--hosts 2",
+    "--hosts 2 --seconds 0.5 --burst-rate 2",
     "grey processor --nodes 3 --groups 4 --hosts 2 --rate 0.5MB/s --calm 1 --seconds 2",
     "lag --rounds 1",
     "large_estate --nodes 3 --groups 5 --volumes 2 --rate 0.2MB/s --seconds 1",
