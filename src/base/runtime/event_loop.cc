@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/runtime/loop_core.h"
 #include "base/runtime/machine.h"
 #include "base/runtime/poller.h"
 #include "base/runtime/scope.h"
@@ -126,6 +127,7 @@ struct EventLoop::State {
     run_all(closing);
     for (int round = 0; round < kRoundsAfterClosing && !ready.empty(); ++round) run_all(ready);
     turn_scheduled = false;
+    if (own_core) own_core->note_turn(Instant::clock::now());
     if (!ready.empty() || !closing.empty()) schedule_turn();
   }
 
@@ -168,6 +170,7 @@ struct EventLoop::State {
   Signal stop;
 
   std::optional<SpareTime> spare_time;
+  std::optional<LoopCore> own_core;
   std::once_flag pools_started;
   size_t cores = usable_cores();
   std::optional<ThreadPool> compute{std::in_place, "varve-compute", cores, kComputeNiceness};
@@ -268,18 +271,21 @@ std::unique_ptr<Runtime::Timer> EventLoop::at(Instant when, Callback callback) {
 }
 
 void EventLoop::compute_in_spare_time() {
-  if (!state_->spare_time) state_->spare_time.emplace();
+  if (state_->spare_time) return;
+  state_->spare_time.emplace();
+  state_->own_core.emplace();
 }
 
 void EventLoop::submit(Pool pool, Callback job) {
   std::call_once(state_->pools_started, [this] { state_->start_pools(); });
   if (pool == Pool::kUrgent) return state_->urgent->submit(std::move(job));
-  if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
-  const Duration offers = pool == Pool::kDeferrable ? SpareTime::kEagerOffers : SpareTime::kUsualOffers;
   if (state_->spare_time)
-    job = [&spare_time = *state_->spare_time, work = std::move(job), offers] {
-      spare_time.run(work, offers);
+    job = [&spare_time = *state_->spare_time, work = std::move(job), pool] {
+      LoopCore::keep_off();
+      if (pool == Pool::kBlocking) return work();
+      spare_time.run(work, pool == Pool::kDeferrable ? SpareTime::kEagerOffers : SpareTime::kUsualOffers);
     };
+  if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
   if (pool == Pool::kDeferrable) return state_->deferrable->submit(std::move(job));
   (pool == Pool::kCompute ? state_->compute : state_->brief)->submit(std::move(job));
 }

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/runtime/loop_core.h"
 #include "base/runtime/thread.h"
 #include "base/util/defer.h"
 
@@ -21,6 +22,7 @@ thread_local std::atomic<uint64_t> offers = 0;
 
 void offer_core(int /*signal*/) {
   ++offers;
+  LoopCore::keep_off();
   sched_yield();
 }
 
