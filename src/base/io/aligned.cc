@@ -3,12 +3,23 @@
 #include "base/io/pages.h"
 
 namespace varve {
+namespace {
+
+Buffer allocate_blocks(size_t size) {
+  constexpr std::align_val_t kAlignment{kDirectAlignment};
+  auto* blocks = static_cast<uint8_t*>(operator new(size, kAlignment));
+  return {{blocks, [](uint8_t* unused) { operator delete(unused, kAlignment); }}, size};
+}
+
+}  // namespace
 
 // The kernel pins a huge page in one step, and hands it to the device as one piece.
 Bytes aligned_copy(const Chain& content) {
   static PageStack stack;
   const size_t size = size_of(content);
-  Buffer memory = size <= kHugePage ? stack.borrow() : allocate_pages(size);
+  Buffer memory = size < kLargeCopy   ? allocate_blocks(size)
+                  : size <= kHugePage ? stack.borrow()
+                                      : allocate_pages(size);
   uint8_t* out = memory.data();
   for (const Bytes& piece : content) out = copy_bytes(piece, out);
   return memory.share(0, size);

@@ -7,6 +7,9 @@ namespace varve {
 // O_DIRECT needs memory, offsets and sizes that are multiples of this.
 constexpr uint64_t kDirectAlignment = 4 * kKiB;
 
+// From this size a copy takes a huge page, whose first touch can take ten milliseconds. No loop makes one.
+constexpr size_t kLargeCopy = 256 * kKiB;
+
 // A copy that is fit for O_DIRECT. Any thread may call it.
 Bytes aligned_copy(const Chain& content);
 

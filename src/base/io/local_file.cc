@@ -13,9 +13,6 @@
 namespace varve {
 namespace {
 
-// Up to this size, the copy into aligned memory is too short to be worth another thread.
-constexpr size_t kMaxUringWrite = 1 * kMiB;
-
 constexpr size_t kMaxShortWrite = 4 * kKiB;
 
 // Messages that this turn has queued leave first: their way is longer.
@@ -88,7 +85,7 @@ Task<> LocalFile::write_cached(uint64_t offset, Chain content, bool synced) {
 Task<> LocalFile::write_direct(uint64_t offset, Chain content, size_t size) {
   co_await end_of_turn();
   try {
-    if (uring_ && size <= kMaxUringWrite)
+    if (uring_ && size < kLargeCopy)
       co_return co_await uring_->write(*direct_, offset, aligned_copy(content));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;
