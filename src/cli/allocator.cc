@@ -2,6 +2,8 @@
 
 #include <jemalloc/jemalloc.h>
 
+#include <string>
+
 #pragma weak mallctl  // Builds with a sanitizer have no jemalloc.
 
 // jemalloc's settings. Large buffers are made on one thread and freed on another, so glibc's allocator, with
@@ -17,4 +19,17 @@ void varve::cli::give_thread_own_arena() {
   size_t size = sizeof arena;
   if (&mallctl != nullptr && mallctl("arenas.create", &arena, &size, nullptr, 0) == 0)
     mallctl("thread.arena", nullptr, nullptr, &arena, size);
+}
+
+// The setting for all arenas applies only to those that are made later.
+void varve::cli::keep_freed_memory(std::chrono::milliseconds time) {
+  unsigned arenas = 0;
+  size_t size = sizeof arenas;
+  if (&mallctl == nullptr || mallctl("arenas.narenas", &arenas, &size, nullptr, 0) != 0) return;
+  ssize_t decay = time.count();
+  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &decay, sizeof decay);
+  for (unsigned arena = 0; arena < arenas; ++arena) {
+    const std::string name = "arena." + std::to_string(arena) + ".dirty_decay_ms";
+    mallctl(name.c_str(), nullptr, nullptr, &decay, sizeof decay);
+  }
 }

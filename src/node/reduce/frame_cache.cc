@@ -10,6 +10,10 @@ constexpr size_t kAnchorShare = 12;
 constexpr size_t kFineAnchorShare = 24;
 constexpr size_t kAddressShare = 48;
 
+// About two batches.
+constexpr size_t kSpareSlabShare = 3;
+constexpr size_t kMostSpareSlabs = 256 * kMiB;
+
 // There are as many slots again for frames that have left, and these for the frames that are being built.
 constexpr size_t kSlotsForBuilding = size_t{1} << 16;
 constexpr size_t slots_for(size_t frames) { return (2 * frames) + kSlotsForBuilding; }
@@ -21,6 +25,7 @@ FrameCache::FrameCache(size_t memory)
     : anchors_(memory / kAnchorShare),
       fine_anchors_(memory / kFineAnchorShare),
       addresses_(memory / kAddressShare),
+      slabs_(std::min(memory / kSpareSlabShare, kMostSpareSlabs)),
       capacity_(memory - memory / kAnchorShare - memory / kFineAnchorShare - memory / kAddressShare),
       most_frames_(std::clamp<size_t>(memory / kMemoryPerFrame, 16, kMostFrames)),
       slot_memory_(slots_for(most_frames_) * sizeof(Slot)),

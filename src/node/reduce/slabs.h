@@ -1,6 +1,6 @@
 // Memory for frames' literals, handed out end to end from huge pages. Frames leave the cache in the order in
-// which they came, so slabs fall empty whole, and one is kept to spare the kernel clearing the next.
-// Any thread may use it.
+// which they came, so slabs fall empty whole, a batch's at a time. They are kept for the next batch, since
+// fresh pages would cost more than filling them. Any thread may use it.
 #pragma once
 
 #include <memory>
@@ -22,6 +22,9 @@ class Slabs {
     size_t size = 0;
   };
 
+  // Empty slabs are kept up to `most_spare` bytes, and at least one.
+  explicit Slabs(size_t most_spare) : spares_(std::make_shared<Spares>(most_spare / kSize)) {}
+
   // At least `size` bytes. Frames that grow side by side each have a slab of their own.
   Room take(size_t size) {
     const std::lock_guard lock(mutex_);
@@ -30,9 +33,9 @@ class Slabs {
       open_.pop_back();
       if (room.size >= size) return room;
     }
-    const std::shared_ptr<HugeBuffer> slab(
-        spare_->exchange(nullptr).release(),
-        [spare = spare_](HugeBuffer* empty) { spare->exchange(std::unique_ptr<HugeBuffer>(empty)); });
+    const std::shared_ptr<HugeBuffer> slab(spares_->take().release(), [spares = spares_](HugeBuffer* empty) {
+      spares->keep(std::unique_ptr<HugeBuffer>(empty));
+    });
     return {{slab, slab->data()}, kSize};
   }
 
@@ -43,19 +46,30 @@ class Slabs {
   }
 
  private:
-  struct Spare {
-    // Never gives null for null.
-    std::unique_ptr<HugeBuffer> exchange(std::unique_ptr<HugeBuffer> given) {
-      const std::lock_guard lock(mutex);
-      if (!given && !slab) return std::make_unique<HugeBuffer>(kSize);
-      return std::exchange(slab, std::move(given));
+  class Spares {
+   public:
+    explicit Spares(size_t most) : most_(most) {}
+
+    std::unique_ptr<HugeBuffer> take() {
+      const std::lock_guard lock(mutex_);
+      if (kept_.empty()) return std::make_unique<HugeBuffer>(kSize);
+      std::unique_ptr<HugeBuffer> slab = std::move(kept_.back());
+      kept_.pop_back();
+      return slab;
     }
 
-    std::mutex mutex;
-    std::unique_ptr<HugeBuffer> slab;
+    void keep(std::unique_ptr<HugeBuffer> slab) {
+      const std::lock_guard lock(mutex_);
+      if (kept_.empty() || kept_.size() < most_) kept_.push_back(std::move(slab));
+    }
+
+   private:
+    const size_t most_;
+    std::mutex mutex_;
+    std::vector<std::unique_ptr<HugeBuffer>> kept_;
   };
 
-  std::shared_ptr<Spare> spare_ = std::make_shared<Spare>();
+  std::shared_ptr<Spares> spares_;
   std::mutex mutex_;
   std::vector<Room> open_;
 };
