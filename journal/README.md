@@ -13,7 +13,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Collection | [calendar-retention](calendar-retention.md), [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md), [upkeep-on-every-node](upkeep-on-every-node.md), [thinning-once-a-day](thinning-once-a-day.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [small-caches](small-caches.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
-| Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [reading-bookmarks](reading-bookmarks.md), [idle-logs](idle-logs.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
+| Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [nothing-in-the-loops-way](nothing-in-the-loops-way.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [reading-bookmarks](reading-bookmarks.md), [idle-logs](idle-logs.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [certificates-ends](certificates-ends.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md), [added-volumes-etcd-and-signatures](testers/added-volumes-etcd-and-signatures.md), [rights-and-jobs](testers/rights-and-jobs.md) |
 | Rare cases and constants, by page of the manual | [clients](details/clients.md), [design-bypass](details/design-bypass.md), [design-clients](details/design-clients.md), [design-collection](details/design-collection.md), [design-folds](details/design-folds.md), [design-history](details/design-history.md), [design-locks](details/design-locks.md), [design-log](details/design-log.md), [design-nbd](details/design-nbd.md), [design-origins](details/design-origins.md), [design-placement](details/design-placement.md), [design-reduction](details/design-reduction.md), [design-shipping](details/design-shipping.md), [design-splitter](details/design-splitter.md), [design-standby](details/design-standby.md), [design-strays](details/design-strays.md), [design-time](details/design-time.md), [design-upgrade](details/design-upgrade.md), [disaster](details/disaster.md), [failures](details/failures.md), [first-write](details/first-write.md), [hosts-edge-cases](details/hosts-edge-cases.md), [hosts](details/hosts.md), [last-good-moment](details/last-good-moment.md), [mirror](details/mirror.md), [object-lock](details/object-lock.md), [operate](details/operate.md), [overload](details/overload.md), [plans](details/plans.md), [primaries](details/primaries.md), [recover-edge-cases](details/recover-edge-cases.md), [recover](details/recover.md), [rescue](details/rescue.md), [retention](details/retention.md), [security](details/security.md), [standby](details/standby.md), [upgrade](details/upgrade.md), [upkeep](details/upkeep.md), [vms](details/vms.md) |

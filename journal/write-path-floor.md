@@ -1,6 +1,6 @@
 # The write path beside its floor
 
-Models made these trials with 0.5.0. None of their code is in the product, and the floor and the disk's replay are not in this repository.
+Models made these trials with 0.5.0. The floor has since been written anew as `bench.floor`, and [its figures](nothing-in-the-loops-way.md) follow these. The switches and the disk's replay are not in this repository.
 
 
 Measured at `7a430f0c` on 8 cores of a busy virtual machine, whose disk others used. Settings took turns of 0.6 to 2 s in one lab. Slashes separate runs. Trust ratios, and no difference under 15%. Varve's volumes in every lab were restored and compared.
