@@ -40,6 +40,20 @@ The tester's case passed, in 156 s, but with no upload cut, so it shows nothing:
 
 In the simulated link of `UploadWindow.*`, three nodes' uploads are each cut once, and the rest takes under 5% more than the link needs.
 
+## Our own patience
+
+The short run of `bench.night` failed once, beside random stalls: its backlog had not drained after 176 s. The store had taken 39 MB in 210 s, on a link of 0.5 MB/s, and ten uploads had timed out for good.
+A pack of 1 MB fits in the socket's buffers, so nothing is seen to move once it is there. It was allowed 14 s for that, as if it had the link to itself, and it shared it with a dozen others. Each repeat then cost the link the pack again.
+
+Now the time follows all the bytes that the node has under way, with the same upper bound. Two runs of each, side by side on a busy machine:
+
+| | Host bytes for each uploaded byte, of at most 4 | The run took |
+| --- | --- | --- |
+| Before | 2.87, 2.63 | 156, 176 s |
+| After | 3.29, 3.66 | 143, 136 s |
+
+It still does not count other nodes' uploads, or those that begin later. We did not narrow the window after a slow upload: on a long, fast link that needs many connections, it would shrink for ever.
+
 ## What is left
 
 The first minute is lost. A limit of under 10 s is not learned, and a node whose share of the link cannot carry 5 MiB within the limit still sticks. Downloads are not bounded in this way.

@@ -159,7 +159,7 @@ bool S3Store::Session::take_keys(const S3Options& fresh) {
   return true;
 }
 
-HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys, unsigned stalls) const {
+HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys, Attempt attempt) const {
   std::string path = options_.virtual_host ? "" : "/" + bucket_;
   if (!call.key.empty() || path.empty()) path += "/" + uri_encode(call.key, "/");
   std::string query;
@@ -167,7 +167,7 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
     query += fmt::format("{}{}={}", query.empty() ? "" : "&", name, uri_encode(value));
   }
   // The end of an upload drains from socket buffers unseen, and a stall may be only a slow link.
-  const uint64_t size = size_of(call.body);
+  const uint64_t size = attempt.bytes_on_link;
   const Duration drain =
       from_seconds(static_cast<double>(std::min(size, kMostInSocketBuffers)) / kSlowestDrain);
   HttpRequest request{
@@ -175,9 +175,9 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
       .url = fmt::format("{}://{}{}{}{}", scheme_, host_, path, query.empty() ? "" : "?", query),
       .headers = call.headers,
       .body = call.body,
-      .stall = (options_.stall + drain) * (stalls == 0 ? 1 : 2),
+      .stall = (options_.stall + drain) * (attempt.stalls == 0 ? 1 : 2),
       .priority = static_cast<uint8_t>(call.urgency),
-      .fresh = stalls > 0};  // If one kept connection has died unseen, the others may have too.
+      .fresh = attempt.stalls > 0};  // If one kept connection has died unseen, the others may have too.
   request.headers["host"] = host_;
   if (!keys.session_token.empty()) request.headers["x-amz-security-token"] = keys.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.
@@ -199,16 +199,16 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, const StoreKeys& keys,
   return request;
 }
 
-Task<HttpResponse> S3Store::Session::send(const S3Call& call, unsigned stalls) {
+Task<HttpResponse> S3Store::Session::send(const S3Call& call, Attempt attempt) {
   const bool runs_process = options_.takes_keys_from_process();
   StoreKeys keys{options_.access_key, options_.secret_key, options_.session_token};
   if (runs_process) keys = co_await process_.keys();
-  HttpResponse response = co_await send_by_any_route(prepare(call, keys, stalls));
+  HttpResponse response = co_await send_by_any_route(prepare(call, keys, attempt));
   if (!runs_process || response.status / 100 != 4 || !refuses_keys(problem_in(response.body)))
     co_return response;
   if (!co_await process_.replace(keys)) co_return response;
   keys = co_await process_.keys();
-  co_return co_await send_by_any_route(prepare(call, keys, stalls));
+  co_return co_await send_by_any_route(prepare(call, keys, attempt));
 }
 
 Task<HttpResponse> S3Store::Session::send_by_any_route(HttpRequest request) {
@@ -305,7 +305,7 @@ Task<HttpResponse> S3Store::Session::send_in_turn(const S3Call& call, unsigned& 
   if (call.can_go_in_parts && window.needs_parts(size)) throw NeedsParts();
   ++requests_;
   const Instant began = now();
-  HttpResponse response = co_await send(call, stalls);
+  HttpResponse response = co_await send(call, {stalls, turn ? turn->load() : size});
   if (response.header("server").starts_with("SeaweedFS")) is_seaweedfs_ = true;
   const bool is_taken = response.outcome == HttpOutcome::kAnswered && response.status / 100 == 2;
   const bool is_long = now() - began > options_.stall;

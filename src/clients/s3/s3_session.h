@@ -77,14 +77,19 @@ class S3Store::Session {
   StoreTraffic traffic() const;
 
  private:
+  struct Attempt {
+    unsigned stalls = 0;
+    uint64_t bytes_on_link = 0;  // Its own, and those of the uploads that it shares the link with.
+  };
+
   Task<std::optional<Error>> try_once(S3Call call);
   Task<HttpResponse> send_in_turn(const S3Call& call, unsigned& stalls);
   bool was_refused(const std::string& key) const;
   Task<std::optional<bool>> sends_others(const S3Call& call);
   Task<bool> is_refused_alone(const S3Call& call, ErrorCode failure);
-  Task<HttpResponse> send(const S3Call& call, unsigned stalls);
+  Task<HttpResponse> send(const S3Call& call, Attempt attempt);
   Task<HttpResponse> send_by_any_route(HttpRequest request);
-  HttpRequest prepare(const S3Call& call, const StoreKeys& keys, unsigned stalls) const;
+  HttpRequest prepare(const S3Call& call, const StoreKeys& keys, Attempt attempt) const;
   void judge(const S3Call& call, const HttpResponse& response);
   void note_date(const HttpResponse& response, Instant asked);
 

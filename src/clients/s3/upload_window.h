@@ -17,6 +17,8 @@ class UploadWindow {
     Turn& operator=(const Turn&) = delete;
     ~Turn();
 
+    uint64_t load() const { return load_; }
+
     // The window becomes what the link carries in a third of the time that ended an upload.
     void arrived();
 
