@@ -11,7 +11,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md), [real-networks](real-networks.md), [upgrade-witness](upgrade-witness.md), [etcd-voters](etcd-voters.md), [etcd-damage](etcd-damage.md) |
 | The bucket | [mirror](mirror.md), [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md), [joining-a-mirror](joining-a-mirror.md), [mirror-proof](mirror-proof.md), [store-answers](store-answers.md), [store-dialects](store-dialects.md), [long-uploads](long-uploads.md), [refused-keys](refused-keys.md), [reading-back](reading-back.md) |
 | Collection | [calendar-retention](calendar-retention.md), [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md), [upkeep-on-every-node](upkeep-on-every-node.md), [thinning-once-a-day](thinning-once-a-day.md) |
-| Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [small-caches](small-caches.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md) |
+| Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [small-caches](small-caches.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md), [text-codec](text-codec.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
 | Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [nothing-in-the-loops-way](nothing-in-the-loops-way.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [reading-bookmarks](reading-bookmarks.md), [idle-logs](idle-logs.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
 | Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [certificates-ends](certificates-ends.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |

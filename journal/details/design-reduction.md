@@ -61,7 +61,7 @@ With `auto`, it gives up first the work that saves fewest bytes for a CPU second
 | Fine anchors | 3, and any with `auto` in a batch of which a sixteenth is unfolded text | |
 | A zstd level above 1 | 3 | For a frame whose sample gains under 2% from it, such as encrypted or compressed data |
 
-A frame is [text](../../docs/design/reduction.md#text) if it has 64 KiB of literals, of which nine tenths are printable ASCII or UTF-8, and its zstd level would be above 1. Strips go first, where they are cheap.
+A frame is [text](../../docs/design/reduction.md#text) if it has 64 KiB of literals, of which nine tenths are printable ASCII or UTF-8, and its zstd level would be above 1. It is not if over an eighth of its hosts' blocks of 4 KiB that have text in their middle begin with a binary header. Strips go first, where they are cheap.
 It may be sorted from 256 KiB on, if twice the time that sorts have lately taken fits into the uplink's queue less 1 s. On a node with one batch that is not behind, it may instead fit into the first second of sealing its pack. A slow sort counts for half after each 15 s.
 
 ## The index

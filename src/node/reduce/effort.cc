@@ -46,19 +46,6 @@ constexpr double kSortingMargin = 2;
 // A slow sort counts for half after so long, so that sorting is tried again.
 constexpr Duration kHalfLife = 15s;
 
-// A database's pages gain little as text, and are read one by one. They have more bytes that are not text.
-constexpr double kLeastShareOfText = 0.9;
-constexpr size_t kLeastText = 64 * kKiB;
-constexpr size_t kTextSamples = 512;
-
-// Whether the first byte is ASCII text, or belongs to a longer character of UTF-8.
-bool begins_as_text(ByteView bytes) {
-  const auto goes_on = [](uint8_t byte) { return byte >> 6 == 2; };
-  const uint8_t first = bytes[0];
-  if (first < 0x80) return (first >= ' ' && first <= '~') || (first >= '\t' && first <= '\r');
-  return goes_on(first) || (first >= 0xc2 && first <= 0xf4 && goes_on(bytes[1]));
-}
-
 constexpr size_t kSamples = 4;
 constexpr size_t kSampleSize = 32 * kKiB;
 constexpr int kSure = 30;
@@ -74,15 +61,6 @@ bool repays_work(ByteView literals) {
 }
 
 }  // namespace
-
-bool is_plain_text(ByteView literals) {
-  if (literals.size() < kLeastText) return false;
-  const size_t stride = (literals.size() / kTextSamples) | 1;
-  double balance = 0;
-  for (size_t at = 0; at + 1 < literals.size(); at += stride)
-    balance += (begins_as_text(literals.subspan(at)) ? 1 : 0) - kLeastShareOfText;
-  return balance >= 0;
-}
 
 EffortDial::EffortDial(std::optional<int> fixed, size_t cores)
     : is_fixed_(fixed.has_value()),

@@ -63,9 +63,6 @@ class EffortDial {
   Instant sorted_at_;
 };
 
-// Whether there is enough of it for the codec for text, by a sample.
-bool is_plain_text(ByteView literals);
-
 // Chooses the zstd level of each frame: a fast one unless a sample of its literals repays more work. While
 // the samples agree, few frames are sampled. Any thread may use it.
 class LevelChooser {

@@ -245,6 +245,7 @@ void FrameBuilder::add(const Block& block) {
   // A volume that never matches would only push the others' rows out of the table.
   matcher_.remember(block, {built_.get(), start}, plan_.admission.has_credit(block.volume));
   note_hooks(block, start);
+  if (!block.is_unfolded) stored_.pages.add(block.address, block.content);
   if (stored_.cutter) cut_slices(block, start, matches);
 }
 

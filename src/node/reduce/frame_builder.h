@@ -6,6 +6,7 @@
 #include "node/reduce/admission.h"
 #include "node/reduce/cached_bases.h"
 #include "node/reduce/matcher.h"
+#include "node/reduce/plain_text.h"
 #include "node/reduce/slice.h"
 #include "stored/pack/block_sums.h"
 
@@ -19,6 +20,7 @@ struct BuiltFrame {
   std::unique_ptr<SliceCutter> cutter;  // If the plan has slices. It is of use only until the lane ends.
   BlockSums sums;
   std::optional<CachedBases> cached_bases;
+  PageCount pages;
 };
 
 struct FramePlan {

@@ -379,7 +379,8 @@ class Reducer::Pipeline {
       const Instant began = now();
       const size_t size = frames[i].frame.literals.size();
       literals += size;
-      const bool is_text = began >= plain_until_ && is_plain_text(frames[i].frame.literals);
+      const bool is_text =
+          began >= plain_until_ && !frames[i].pages.has_pages() && is_plain_text(frames[i].frame.literals);
       const Duration leisure = unread_.size() == 1 ? at_leisure_until - began : Duration();
       bool sorts = is_text && dial_.sorts(size, options_.uplink_queue(), leisure, began);
       co_await offload(Pool::kCompute, [&] {

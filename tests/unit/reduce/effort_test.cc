@@ -3,6 +3,7 @@
 #include "encoders.h"
 #include "estate.h"
 #include "node/reduce/load_meter.h"
+#include "node/reduce/plain_text.h"
 
 namespace varve {
 namespace {
@@ -98,7 +99,7 @@ TEST(EffortDial, GivesUpSortingBeforeAnythingElse) {
   EXPECT_FALSE(dial.sorts(kFrame, 0s, 1s, {}));
 }
 
-TEST(PlainText, IsInAnyLanguageButNoPageOfADatabase) {
+TEST(PlainText, IsInAnyLanguageButHasLittleElse) {
   Content text = encoders::rows(kMiB, 1);
   EXPECT_TRUE(is_plain_text(text));
   EXPECT_FALSE(is_plain_text(ByteView(text).first(10'000)));

@@ -5,6 +5,7 @@
 #include "node/collect/hollow.h"
 #include "node/reduce/effort.h"
 #include "stored/pack/column.h"
+#include "stored/pack/unsent_pack.h"
 #include "stored/text/phrases.h"
 #include "stored/text/sorted_runs.h"
 #include "stored_texts.h"
@@ -120,6 +121,20 @@ TEST_F(TextFrames, AreSortedUnlessTheNodeIsBehindAndItsUplinkIdle) {
     const size_t queued = co_await uploaded_with(options);
     EXPECT_LT(calm, hurried * 92 / 100);
     EXPECT_NEAR(queued, calm, 100);
+  });
+}
+
+TEST_F(TextFrames, AreNoneThatHoldPagesOfADatabase) {
+  world_.run([&]() -> Task<> {
+    const auto is_text_with_headers_each = [&](size_t distance) -> Task<bool> {
+      Content content = rows(400 * kKiB, 1);
+      for (size_t at = 4 * kKiB; at + 16 <= content.size(); at += distance) std::fill_n(&content[at], 16, 1);
+      const Shipped shipped = co_await ship(*start_node(nullptr), {write_at(kGiB, content)});
+      const NewPack& pack = shipped.packs.at(0);
+      co_return UnsentPack(key_, pack.id, pack.content).open(0).is_text;
+    };
+    EXPECT_FALSE(co_await is_text_with_headers_each(16 * kKiB));
+    EXPECT_TRUE(co_await is_text_with_headers_each(701));
   });
 }
 
