@@ -97,8 +97,8 @@ So a volume of nothing but sorted text takes twice the CPU to restore. Wall time
 
 ## Pages
 
-We took nine printable bytes in ten to rule out a database's pages. It does for pgbench, of whose frames none counted as text. But MariaDB's rows of long text are 94% printable, as LevelDB's are. A cold read of a written page fetches 11 MB there, and would have spent six times as long opening them.
-The shape of writes does not tell, since InnoDB writes its pages first in long batches. A header does: of the blocks with text in their middle, 22 to 34% begin with binary bytes in MariaDB's stream, and about 7% in LevelDB's. The limit is an eighth. Such frames stay with zstd, and forgo 15%.
+We took nine printable bytes in ten to rule out a database's pages. It does for pgbench, of whose frames none counted as text. But MariaDB's rows of long text are 94% printable, as LevelDB's are. The 33 frames of its first copy counted as text, and each would have taken 50 ms to open instead of 8.
+The shape of writes does not tell, since InnoDB writes its pages first in long batches. A header does: of the blocks with text in their middle, 22 to 34% begin with binary bytes in MariaDB's stream, and about 7% in LevelDB's. The limit is an eighth. Then none of MariaDB's frames was text, and Redis and LevelDB kept all of theirs. Pages forgo 15% by that.
 
 ## Mistakes
 
