@@ -25,6 +25,9 @@ constexpr double kStretch = 24 * kKiB;
 // A delta that a point shows keeps its bases, which may lie in two other packs, one behind the other.
 constexpr double kVersionsOfDelta = 3;
 
+// Of a byte that hosts wrote, with the third that may be dead before the index drops it.
+constexpr double kIndexMemory = 35e6 / 1e12 * 4 / 3;
+
 constexpr double kLargestPack = 64 * kMiB;
 constexpr double kReadsToVerify = 9;  // To find its version, and its checksum.
 constexpr double kReadsOfPack = 3;    // Its directory twice, and the scrub.
@@ -78,15 +81,20 @@ double garbage_at(double rewritten) {
   return std::max(kGarbage, -std::log(left) / (1 - left));
 }
 
-// Packs a second that the store verifies for thinning: for each point, every pack with a page that is
-// overwritten.
-double verifying_rate(const Workload& workload, double packs_of_present) {
+// Packs a second that the store verifies for thinning. At each tier's edge, those are the packs with a page
+// that is overwritten: the working set's, and all that came since the last time.
+double verifying_rate(const Workload& workload, double packs_of_present, double new_packs) {
   const double hot = workload.working_set == 0 || workload.data == 0
                          ? 1
                          : static_cast<double>(workload.working_set) / static_cast<double>(workload.data);
+  std::vector<RetentionTier> tiers = workload.policy.keep;
+  std::ranges::sort(tiers, {}, &RetentionTier::every);
+  Duration period = std::max<Duration>(thinning_period(workload.policy.keep_all), 1s);
   double rate = 0;
-  for (const RetentionTier& tier : workload.policy.keep)
-    rate += hot * packs_of_present / to_seconds(tier.every);
+  for (const RetentionTier& tier : tiers) {
+    rate += (hot * packs_of_present / to_seconds(period)) + new_packs;
+    period = std::max(period, tier.every);  // The next tier drops this one's points.
+  }
   return rate;
 }
 
@@ -142,14 +150,18 @@ StorePlan plan_store(const Workload& workload) {
   const double renewals = lock > 0 ? objects * kRenewalsInPeriod / lock : 0;
   const double pack_size = uploaded / packs;
   const double scrubbed = visible / to_seconds(kScrubCycle);
-  const double verified = verifying_rate(workload, of_present / pack_size) + (scrubbed / pack_size);
+  const double verified = verifying_rate(workload, of_present / pack_size, packs) + (scrubbed / pack_size);
   const double on_link = workload.has_upkeep_node ? 0 : 1;
   const double fetched = on_link * uploaded * (1 + rewritten) * std::min(1.0, kFetchedForOneKept * kept);
   const double stretches = kFetchedForOneKept * kept < 1 ? fetched / kStretch : 0;
+  const double first_copy = static_cast<double>(workload.data) / workload.data_reduction;
+  const double indexed = static_cast<double>(workload.data) +
+                         (workload.reduction * (needed_bytes(workload, uploaded) - first_copy));
   StorePlan plan{
       .stored_each_day = as_count(uploaded * kDay),
       .size = as_count(size),
       .billed_size = as_count(size + deleted_early),
+      .index_memory = as_count(kIndexMemory * indexed / nodes),
       .writes = as_count(kMonth * (packs + (kWritesInCommit * commits) + (kWritesInRewrite * rewrites) +
                                    verified + renewals + upkeep)),
       .reads = as_count(kMonth *

@@ -17,7 +17,8 @@ struct Bill {
 struct StorePlan {
   uint64_t stored_each_day = 0;
   uint64_t size = 0;
-  uint64_t billed_size = 0;  // With what has been deleted, and is billed for the minimum storage time.
+  uint64_t billed_size = 0;   // With what has been deleted, and is billed for the minimum storage time.
+  uint64_t index_memory = 0;  // Of each node, to know every pack that is needed.
 
   // In a billing period, without restores.
   uint64_t writes = 0;  // Requests that put, list or delete.

@@ -216,6 +216,25 @@ TEST(Plan, AMonthEndCostsWhatChangesInAMonth) {
   EXPECT_NEAR((size() - without) / of_all, 0.1, 0.001);
 }
 
+TEST(Plan, ThinningVerifiesTheWorkingSetDailyHoweverFineTheTier) {
+  Workload workload = customer(4);
+  const auto writes_with = [&](Duration keep_all, Duration every) {
+    workload.policy = {.keep_all = keep_all, .keep = {{every, 30 * 24h}}};
+    return static_cast<double>(make_plan(workload).store.writes);
+  };
+  EXPECT_NEAR(writes_with(72h, 1min) / writes_with(72h, 1h), 1, 0.01);
+  EXPECT_GT(writes_with(3h, 1h) / writes_with(72h, 1h), 5);
+}
+
+TEST(Plan, TheIndexGrowsWithHistoryAndShrinksWithTheNodes) {
+  Workload workload = customer(4);
+  const uint64_t usual = make_plan(workload).store.index_memory;
+  workload.nodes *= 2;
+  EXPECT_NEAR(make_plan(workload).store.index_memory, usual / 2.0, 1);
+  workload.policy = {.keep_all = 0s, .keep = {}};
+  EXPECT_NEAR(make_plan(workload).store.index_memory, 180 * 35e6 * 4 / 3 / workload.nodes, 1e3);
+}
+
 TEST(Plan, TheDiskCachesHoldTheWorkingSetTwiceWithANodeDown) {
   Workload workload = customer(4);
   workload.working_set = 11'000'000'000'000;
