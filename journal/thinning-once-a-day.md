@@ -27,6 +27,12 @@ The costs: expiry and hollowing come in one daily wave, and a collection that th
 
 In [a run of `collector-bench`](upkeep-on-every-node.md#last-looks), thinning an hour verified 430 packs, and thinning a day at once 5,747, which is 1.8 times fewer for each hour. Its packs have four pieces, so an hour touches few of them. The gain nears 24 as packs come to hold a thousand scattered pages.
 
+| A month of that estate, by `varve plan`, which no bill has checked | Storage | Downloads | Requests | Those two over storage |
+| --- | --- | --- | --- | --- |
+| Before | 12,462 | 29,592 | 30,967 | 4.9 |
+| After | 12,462 | 29,592 | 6,657 | 2.9 |
+| After, with an upkeep node, whose machine is not counted | 10,850 | 2,422 | 2,898 | 0.49 |
+
 ## What is left of the bill
 
 Downloads, and the reads that make them. By the plan's sums, 235 of its 329 TB a month are the parts of packs that are fetched to be hollowed, 46 TB follow the copies of deltas, 27 TB are timelines, and 17 TB are the scrub's sample.

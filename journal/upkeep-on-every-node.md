@@ -28,7 +28,7 @@ Sharing the groups among the nodes is easy. The hard part is that groups share p
 | The first three collections | 1,231, 1,032 and 1,031 s | 308, 103 and 63 s |
 | The fourth | 1,082 s, and still behind | 9 s, with nothing left to thin |
 | The busiest node's share of the second one's requests | 72% | 10% |
-| An hour's expiry; a day's | Not reached | 65 s; 203 s. Those include following 8 and 35 GB of copies |
+| An hour's expiry; a day's | 1,076 s; 1,215 s, both still behind | 65 s; 203 s. Those include following 8 and 35 GB of copies |
 
 What is left: a node keeps 64 MiB of directories. Past that, each group that needs a pack reads its directory again, though the pack is not verified again.
 
@@ -53,7 +53,7 @@ It kept the hooks of deleted packs: by the stress test's sums it was full in fiv
 | **Move the live hooks of a generation that is a quarter dead to the newest, and drop it** | Built. No new format, and at most a third more memory than the live hooks need. Spares go the same way |
 
 Dead means condemned, which includes hollowed packs, since no new write may copy from those either. A cluster that has lost etcd takes every pack for condemned until it has adopted the bucket, so nothing is pruned before a first collection.
-Packs that only old points need are not condemned, and keep their hooks. So a long retention can still fill the index.
+Packs that only old points need are not condemned, and keep their hooks. So a long retention can still fill the index: `varve plan` now gives its size, and for the sizing page's estate that is up to 7.1 GB a node, where the default allows 4.3. Past the limit the oldest generation still goes.
 
 ## The ledger
 
