@@ -57,3 +57,5 @@ On a small journal, many logs that wait for one dead node now hold up the other 
 ## What is left
 
 By reading, and with no test: a failover copies its tail without asking first. And with three copies, a journal can hold the records of more than two other leaders that each wait for their third.
+
+The second was tried in the simulated world, with three seeds each, and did not show: 72 logs of nine leaders on the tests' usual journals, and 36 of twelve on 16 MiB. Nearly all had their other two copies on the same two nodes, and each got 2 MiB at one instant. The links there treat both nodes alike, so they may simply have taken the same records. Nothing was changed.
