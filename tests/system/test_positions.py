@@ -43,10 +43,12 @@ def test_a_position_that_only_a_lost_catalogue_has_is_damage(make_lab, bucket_of
     lab.kill(*lab.names("node"))
 
     def code_of(point):
-        arguments = ("--to", lab.fresh_path("x"), "--from-store", lab.kit)
-        return lab.varve("restore", f"g@{point}", *arguments, expect=None).returncode
+        code = lab.try_restore(f"g@{point}", to := lab.fresh_path("x"), from_store=True).returncode
+        assert code or (to / "v.img").read_bytes().startswith(b"newest")
+        return code
 
     objects = [one for one in bucket_of(lab).objects.filter(Prefix="catalogues/") if "roster" not in one.key]
-    while code_of(moment["time"]) == 0:
+    # The write may have been shipped before that time, in a catalogue of its own.
+    while 0 in (codes := (code_of(moment["time"]), code_of(f"position:{moment['position']}"))):
         objects.pop().delete()
-    assert (code_of(moment["time"]), code_of(f"position:{moment['position']}")) == (6, 6)
+    assert codes == (6, 6)
