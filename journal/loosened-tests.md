@@ -887,11 +887,11 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 
 | Change | Why | Checked |
 | --- | --- | --- |
-| `test_members_that_start_on_slow_disks_elect_a_leader` waits until `group list` has the group, and no longer until `group create` says that it exists | That demanded a whole command within its 15 s, on disks where each of its steps takes seconds. In the run that failed, the members had elected a leader and committed the group. The disks and the 180 s are the same | |
-| `test_an_unpin_that_was_taken_back_is_not_repeated` pins a second bookmark at the same point while the question is open | The point could rightly expire between the unpin and the pin. The paused leader still gets the unpin, and both bookmarks must end pinned | |
-| `test_a_thinned_moment_gives_the_kept_one_before_it_by_any_name` shortens the retention after its first restore | That restore had 2 s before its point could expire | |
-| The plans of `test_recover.py` have a `timeout` of 2 minutes, where it was 5 s | It bounded how soon an application comes up, which no test should assert. Runs that must time out have 5 s, or 20 s if an application must come up first. No assertion changed | |
-| The harness's `pause` returns only once the process has taken the signal | Stricter. Before, a test's next step could reach a process that still ran | |
+| `test_members_that_start_on_slow_disks_elect_a_leader` waits until `group list` has the group, and no longer until `group create` says that it exists | That demanded a whole command within its 15 s, on disks where each of its steps takes seconds. In the run that failed, the members had elected a leader and committed the group. The disks and the 180 s are the same | By a second model, reading: as strict |
+| `test_an_unpin_that_was_taken_back_is_not_repeated` pins a second bookmark at the same point while the question is open | The point could rightly expire between the unpin and the pin. The paused leader still gets the unpin, and both bookmarks must end pinned | By a second model, reading: as strict |
+| `test_a_thinned_moment_gives_the_kept_one_before_it_by_any_name` shortens the retention after its first restore | That restore had 2 s before its point could expire | By a second model, reading: as strict |
+| The plans of `test_recover.py` have a `timeout` of 2 minutes, where it was 5 s | It bounded how soon an application comes up, which no test should assert. Runs that must time out have 5 s, or 20 s if an application must come up first. No assertion changed | By a second model, reading: as strict |
+| The harness's `pause` returns only once the process has taken the signal | Stricter. Before, a test's next step could reach a process that still ran | By a second model, reading: as strict |
 
 ## Renewals without a restart, and real stores
 
@@ -900,3 +900,4 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 | `test_a_nodes_renewal_counts_from_its_restart` became `test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_restart`, since a node no longer needs that restart. It still requires that a renewal which is not in place ends no warning | Not yet |
 | The case `bucket-that-demands-an-encryption-header` no longer demands the header on an upload's parts, where S3 refuses it, and denies it there. It passes only if the group ships, where better advice was enough before | Not yet |
 | The case `proxy-that-ends-long-uploads-stops-shipping` has a limit of 12 s and 60 MB, for 60 s and 150 MB. With the old figures it passed without a cut. With the new it fails on the old programs | Not yet |
+| `test_a_position_that_only_a_lost_catalogue_has_is_damage` deletes catalogues until neither the time nor the position restores | The write could be shipped before that time, so the position rightly outlasted one deletion. Each restore that succeeds must now have the write, and both must still end as damage | |
