@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kReadBytes = kMiB;
 
 // A record that its disk cannot read keeps all later ones in the journal, so in the end it counts as lost.
-constexpr Duration kUnreadableIsRetriedEvery = 1min;
+constexpr Duration kLongestRestFromUnreadable = 1min;
 constexpr Duration kUnreadableIsLostAfter = 10min;
 
 class Sweep {
@@ -90,8 +90,9 @@ class Sweep {
 
   void note_unreadable(Position position) {
     if (!progress_.unreadable_since) progress_.unreadable_since = now();
-    if (now() - *progress_.unreadable_since >= kUnreadableIsLostAfter) return;
-    progress_.rests_until = now() + kUnreadableIsRetriedEvery;
+    const Duration failing_for = now() - *progress_.unreadable_since;
+    if (failing_for >= kUnreadableIsLostAfter) return;
+    progress_.rests_until = now() + std::min(failing_for, kLongestRestFromUnreadable);
     first_unread_ = std::min(first_unread_, position);
   }
 
