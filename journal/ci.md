@@ -220,7 +220,8 @@ Each refusal had been one or two different tests of about 960, so waiting for th
 | Commit | Run | Failures |
 | --- | --- | --- |
 | `d11dc2fb` | `dev`, a stall every 1.5 s. All system tests but the shares, the benchmarks and `test_deploy.py`: 850 passed | The first three below |
-| `d11dc2fb` | AddressSanitizer, a stall every second. 33 files, the newest first | The fourth |
+| `d11dc2fb` | AddressSanitizer, a stall every second. 33 files, the newest first: 308 passed | The fourth |
+| `48f5c3b2` | `dev`, a stall every 0.4 s. Stopped for a newer commit after 178 had passed | The fifth |
 
 | Failure | Cause | Mend |
 | --- | --- | --- |
@@ -228,6 +229,7 @@ Each refusal had been one or two different tests of about 960, so waiting for th
 | PostgreSQL did not come up from the manual's plan | The unmount that another namespace puts off, as above. The image still needed recovery | Mended already |
 | The test of a splitter's memory, with 135 MB against 128 | Traced only in part. A run that passed had 27 MB of code, 11 MB at rest, and 65 MB of requests while the nodes were paused. It gained 15 MB more as they went on, which we take to be the blocks that are kept for reuse. So the margin is under 10 MB in this build. CI skips it | None |
 | A second pin found its point expired | The test had unpinned a point past its retention, and so raced the next thinning | Another bookmark keeps the point |
+| A position restored, though the catalogue of its time was deleted | Its write had been shipped before the test asked for that time, so an earlier catalogue had it. The bytes were right | The test deletes until neither restores, and checks the bytes meanwhile |
 
 Reading the tests found four more, none of which we saw fail:
 

@@ -165,3 +165,10 @@ At `72a9db2c` with that fix, only seed 1066 of the first 2,000 failed, by the ju
 | 1082 | [A lost write hid in a range that was followed](bugs/lost-write-hides-in-a-followed-range.md). Fixed, but for a narrower case |
 | 1663 | [A snapshot brought back a leave to go alone](bugs/snapshot-brings-back-a-leave-to-go-alone.md). Open |
 | 5013 | The judge's. A host stopped cleanly, started alone, and went back to a snapshot from 0.1 ms into that start. The moments were rightly unproven, but the judge took the start for a write, and demanded a gap. It passes, unshifted, with [the mended judge](loosened-tests.md#a-start-that-changes-nothing) |
+
+## Seed 301 at `ad88c50e`
+
+A journal still had saved writes that no rescue gave. Its node had met a read error while it swept an old stream, and then rested for a minute, though the disk worked again after 2 s. The judge looked before that minute ended, so nothing was lost.
+A node now rests only as long as the reads have been failing, up to that minute. The seed passes with the same faults, and the writes are stored at 17.7 s.
+
+**Wrong guess:** that the ends of earlier epochs had not been moved back when the log lost its records. They are.
