@@ -7,6 +7,34 @@ But if both run at once, a crash may leave the primary ahead of the log, in rang
 
 [A first trial](#the-first-trial) was removed again. [Write intents](write-intents.md) came later, and are the list of ranges that it lacked. [The manual](../docs/design/splitter.md#early-writes) has the design as it is now.
 
+## What it gains
+
+The change alone, beside `86521199`, three times in turn on an idle machine of 32 cores. Each lab had 16 of them, and the two kinds of disk ran at the same time. *Own disks* are files in memory with 100 µs for each sync, so they are a model.
+Journals were fresh, and each figure is one turn of 2 s, or 4 s for pgbench. Varve's volumes were restored and compared. The machine's host was busy in the first pair.
+
+    /usr/bin/python3 -m bench.floor --subjects qemu-nbd --warm-up 0 --rounds 1 --seconds 2 --jobs commit8k-log commit8k commit8k-eight pgbench-eight [--one-disk]
+
+| A second | Disks | Two syncs | Early | Medians | Beside qemu-nbd: two syncs | Early | Goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Sequential commits | Own | 1,214; 1,449; 1,481 | 1,619; 1,822; 2,228 | +26% | 0.40; 0.38; 0.40 | 0.41; 0.52; 0.55 | 0.9: **missed** |
+| | One, real | 516; 999; 1,032 | 878; 1,347; 1,674 | +35% | 0.22; 0.41; 0.47 | 0.34; 0.60; 0.67 | |
+| Scattered commits | Own | 982; 1,465; 1,415 | 1,980; 1,766; 1,982 | +40% | 0.25; 0.38; 0.37 | 0.49; 0.45; 0.53 | 0.7: **missed** |
+| | One, real | 1,085; 1,008; 910 | 1,343; 1,054; 1,268 | +26% | 0.43; 0.42; 0.37 | 0.54; 0.44; 0.54 | |
+| The same, eight writers | Own | 7,499; 7,773; 7,287 | 9,049; 8,090; 8,104 | +8% | 1.9; 1.9; 1.8 | 2.0; 1.9; 2.0 | |
+| | One, real | 5,293; 4,837; 4,393 | 5,597; 5,059; 4,603 | None shown | 0.77; 0.64; 0.59 | 0.69; 0.65; 0.70 | 0.85: **missed** |
+| pgbench, eight clients | Own | 1,760; 1,640; 1,711 | 1,837; 1,909; 1,825 | +7% | 1.01; 0.71; 0.76 | 0.80; 0.82; 0.80 | 0.9: **missed** |
+| | One, real | 1,199; 1,179; 1,135 | 1,570; 1,402; 1,488 | +26% | 0.60; 0.55; 0.59 | 0.79; 0.70; 0.72 | |
+
+On own disks qemu-nbd makes hardly more commits for eight writers than for one, so that row's shares say nothing of Varve.
+
+**The roofline is now the log's round trip.** On own disks a sequential write's median fell from 610 to 684 µs to 383 to 477, which is about the primary's write and sync. qemu-nbd's whole commit takes about 260 µs there.
+By [the earlier stages](write-path-floor.md), what is left is one sync and four legs of the network, with their threads' wake-ups. The stages were not timed again. No order of syncs removes those, so 0.9 needs syncs that are slow beside the hops, or fewer hops.
+
+We expected scattered commits to gain half as much as sequential ones, since they wait for an intent first. They gained as much on own disks. Presumably an intent and the primary together take no longer than the log's round trip there.
+So the hot ranges should matter only with slower syncs, and their gain was not measured apart.
+
+Not built: one sync of intents for all of a host's volumes. Not timed: the cost of a start, which after a crash amid commits sends the hot ranges again.
+
 ## What one sync cannot tell
 
 The old order was evidence. A write on the primary had been saved, so if the log lacked it, every journal had dropped it, and a gap was due. Now take two runs:
@@ -65,6 +93,9 @@ Six planted bugs fail it: an answer before the log, a write that is only partly 
 The simulator's seeds from 1,000,000 on commit as databases do, so the earlier seeds keep their workloads. No judge got a new excuse. The `EarlyWrite` tests catch each of five bugs that were planted in the code.
 
 At first 400 such seeds passed, and proved less than it seemed: a planted early answer failed the fifth, but an unlisted hot range went unnoticed for minutes. The simulated network delivers a dead host's last write once it heals, as the first trial had found too. So these seeds have a fault that loses it.
+With that fault 200 seeds pass. An early answer fails seed 1,000,004, an unlisted hot range 1,000,017, and a start that leaves early writes unfollowed 1,000,003.
+
+`test_a_power_cut_amid_commits_takes_none_and_opens_no_gap` cuts a real ext4's power, and the tests of PostgreSQL and SQLite pass. Neither asserts that a write was early, since that depends on the machine's speed. The load of `lab/promises` sends no flushes, so it has few early writes or none.
 
 ## The first trial
 

@@ -33,3 +33,6 @@ By reading: no synced list may say that the earlier write was acknowledged. That
 A lost write that lies wholly inside such writes is still followed unseen. The primary and all moments from the step on have it. Those from the write to the step lack it, and pass for exact.
 
 A start could tell by the bytes: after an honest cut, each sector there is as history had it before or after one of the logged writes. That needs history's bytes at several positions, and is not built.
+
+[Early writes](../primary-beside-the-journals.md#what-one-sync-cannot-tell) do not widen it. Where any were listed, the start leaves the host's downtime unproven, which covers this case too for a host that was committing steadily.
+The same word to the log could be given whenever an intent overlaps a write that is under way. In a `slow` group of several hosts, honest power cuts would then cost exact moments, so it is not.
