@@ -38,7 +38,7 @@ The price: a step no longer notices that the second bucket has lost an old base.
 | Bucket | Before | The cache alone | With chunks |
 | --- | --- | --- | --- |
 | 101 MB | 12.0 | 3.8 | Not run |
-| 203 MB | 19.1 | Not run | 3.06 |
+| 203 MB | 19.1 | Not run | 3.06, and 3.04 in a second run |
 
 We expected the cache alone to give three. It gave 3.8, since a frame is read in strips until it is in demand, and then whole, and the cache knew requests and not bytes. It now fetches aligned chunks of 256 KiB.
 Causes 2 to 4 were not measured by themselves. `MirrorProof.AStepDownloadsNoBaseThatWasProvedBefore` holds a step to an eighth of its volume.

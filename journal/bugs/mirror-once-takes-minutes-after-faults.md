@@ -8,11 +8,11 @@ With no fault left, the last `mirror --once` took over 200 s in 6 of 14 runs on 
 
 ## Cause
 
-Not traced. It advances, by what the tester estimated as tens of thousands of small reads of its own packs. The reading back of hollowed packs is a suspect.
+It advanced, by what the tester estimated as tens of thousands of small reads of its own packs. [The stress test](../stress-of-0.5.0.md) traced its own four cases to the reading back of hollowed packs.
 
 ## What was tried
 
-No fix has been tried.
+That reading [now downloads each byte once](../mirror-proof.md), for all groups together. The second checker has not been run since, so the row stays until it has.
 
 ## Test
 
