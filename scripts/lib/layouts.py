@@ -21,7 +21,9 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-READS = re.compile(r"\b(?:decode|peek|load|load_all|get_value|get_ledger_object|Mirror)<([\w:<>, ]+)>[( ]")
+READS = re.compile(
+    r"\b(?:decode|peek|load|load_all|read_slot|get_value|get_ledger_object|Mirror)<([\w:<>, ]+)>[( ]"
+)
 WRITTEN_AS_BYTES = {
     "node/journal/batch.cc": "BatchHeader EntryHeader",
     "node/journal/fixed.cc": "Envelope",
