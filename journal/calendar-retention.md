@@ -57,3 +57,10 @@ These are `plan`'s figures for the estate of [the manual](../docs/sizing.md), be
 - The library reads a zone's listed changes, and not the rule that follows them. Debian's files list them until 2037. On a system whose files are built without that list, days would end an hour off for part of the year. No kept point would be lost.
 - A node reads its zones once. After a change of law it needs a restart, as well as the new `tzdata`.
 - `--measure` has not been run on an estate of full size. Its time follows the timelines of the longest period.
+
+## Checked by a model reader
+
+It found two ways to lose a promised point. Both are mended.
+
+- A full list of bookmarks dropped its oldest scheduled one, and the next thinning then dropped that frozen point. With one each hour and `1h:180d`, every month's went on day 171. Thinning once a day made the list fill sooner too. Now the list drops first what no tier needs, and then what the finest needs.
+- The whole moment that stands in for a damaged month's end expired by the tier's mean length, up to two days before its period. It now goes by the period. That has no test of its own.

@@ -897,7 +897,7 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 
 | Change | Checked |
 | --- | --- |
-| `test_a_nodes_renewal_counts_from_its_restart` became `test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_restart`, since a node no longer needs that restart. It still requires that a renewal which is not in place ends no warning | Not yet |
-| The case `bucket-that-demands-an-encryption-header` no longer demands the header on an upload's parts, where S3 refuses it, and denies it there. It passes only if the group ships, where better advice was enough before | Not yet |
-| The case `proxy-that-ends-long-uploads-stops-shipping` has a limit of 12 s and 60 MB, for 60 s and 150 MB. With the old figures it passed without a cut. With the new it fails on the old programs | Not yet |
-| `test_a_position_that_only_a_lost_catalogue_has_is_damage` deletes catalogues until neither the time nor the position restores | The write could be shipped before that time, so the position rightly outlasted one deletion. Each restore that succeeds must now have the write, and both must still end as damage | |
+| `test_a_nodes_renewal_counts_from_its_restart` became `test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_restart`, since a node no longer needs that restart. It still requires that a renewal which is not in place ends no warning | By a model reader: as strict |
+| The case `bucket-that-demands-an-encryption-header` no longer demands the header on an upload's parts, where S3 refuses it, and denies it there. It passes only if the group ships, where better advice was enough before | By a model reader: stricter |
+| The case `proxy-that-ends-long-uploads-stops-shipping` has a limit of 12 s and 60 MB, for 60 s and 150 MB. With the old figures it passed without a cut. With the new it fails on the old programs | By a model reader: as strict, though it would still pass with no cut |
+| `test_a_position_that_only_a_lost_catalogue_has_is_damage` deletes catalogues until neither the time nor the position restores | The write could be shipped before that time, so the position rightly outlasted one deletion. A model reader found it looser, since one restore could fail in another way meanwhile. Now each must have the write, or end as damage |

@@ -29,7 +29,7 @@ Only the last was built. The others are reasoned.
 - The steps also remember which version of each pack the mirror has. The mirror is its bucket's only writer, so storing a pack forgets that pack, and deleting any forgets all. An audit trusts none of it, and nor does a step that has met damage.
 - An absent pack that this process has never seen in the mirror was absent in all its proofs. So an audit reads for its sake only once for each group.
 
-The price: a step no longer notices that the second bucket has lost an old base. The next audit does, within a day. That loss had spoiled the older points already.
+The price: a step no longer notices at once that the second bucket has lost an old base. At first only the next audit did, within a day. A model reader pointed out that the mirror meanwhile publishes moments that it cannot restore, where before the step would have copied that pack again. So steps now ask again each hour, at a request or two for each base in use.
 
 ## Figures
 

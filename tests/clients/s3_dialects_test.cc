@@ -131,9 +131,12 @@ TEST_F(S3QuirksTest, RefusedKeysDrawFewRequests) {
 
 TEST_F(S3QuirksTest, AReaderWaitsForAnObjectThatIsBusyButNotForARottenOne) {
   options_.patience = 0s;
-  for (const std::string code : {"ServiceUnavailable", "SlowDownRead"}) {
+  for (const std::string code : {"ServiceUnavailable", "SlowDownRead", "SlowDown"}) {
     run([&](S3Store& store) -> Task<> {
-      const Answer failure = error(503, code);
+      const Answer failure = code != "SlowDown" ? error(503, code)
+                                                : answer(503,
+                                                         "<Error><Code>SlowDown</Code><Message>Resource "
+                                                         "requested is unreadable</Message></Error>");
       std::deque<Answer> answers = {answer(200, "x"), failure, error(404, "NoSuchKey"), answer(200, "x"),
                                     failure};
       for (int round = 1; round < 12; ++round)
@@ -143,7 +146,7 @@ TEST_F(S3QuirksTest, AReaderWaitsForAnObjectThatIsBusyButNotForARottenOne) {
       PatientStore reader(store);
       co_await reader.get("other", kData);
       EXPECT_EQ(co_await failure_of(reader.get("k", kData)),
-                code == "SlowDownRead" ? std::optional(ErrorCode::kDamaged) : std::nullopt);
+                code != "ServiceUnavailable" ? std::optional(ErrorCode::kDamaged) : std::nullopt);
     });
   }
 }

@@ -44,7 +44,7 @@ def test_a_position_that_only_a_lost_catalogue_has_is_damage(make_lab, bucket_of
 
     def code_of(point):
         code = lab.try_restore(f"g@{point}", to := lab.fresh_path("x"), from_store=True).returncode
-        assert code or (to / "v.img").read_bytes().startswith(b"newest")
+        assert code == 6 or (code == 0 and (to / "v.img").read_bytes().startswith(b"newest"))
         return code
 
     objects = [one for one in bucket_of(lab).objects.filter(Prefix="catalogues/") if "roster" not in one.key]

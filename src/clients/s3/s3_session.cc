@@ -59,7 +59,8 @@ bool begins_object(const S3Call& call) {
 
 std::string advice_on(const S3Call& call, const S3Problem& problem, const HttpResponse& response,
                       const std::string& region) {
-  if (response.status == 429 || is_one_of(problem.code, {"SlowDown", "ServiceUnavailable"}))
+  const bool is_rotten = problem.message.find("is unreadable") != std::string::npos;  // To an older MinIO.
+  if (!is_rotten && (response.status == 429 || is_one_of(problem.code, {"SlowDown", "ServiceUnavailable"})))
     return fmt::format("; {}", kBusyWords);
   if (is_one_of(problem.code, {"InvalidAccessKeyId", "SignatureDoesNotMatch"})) {
     return "; check store.access_key and store.secret_key";

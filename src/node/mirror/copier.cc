@@ -16,11 +16,16 @@ constexpr size_t kObjectsAtOnce = 32;
 constexpr size_t kWalksAtOnce = 16;
 constexpr size_t kReadMemory = 64 * kMiB;
 constexpr size_t kMostRecalled = 1'000'000;
+constexpr Duration kVersionsAreRecalledFor = 1h;  // The target may lose a pack that new writes lean on.
 
 }  // namespace
 
 std::shared_ptr<Recollection> Route::recall() {
   if (!recollection) recollection = std::make_shared<Recollection>(to, scratch);
+  if (now() >= recollection->versions_until) {
+    recollection->versions.clear();
+    recollection->versions_until = now() + kVersionsAreRecalledFor;
+  }
   return recollection;
 }
 

@@ -17,6 +17,7 @@ struct Recollection {
 
   Prover prover;
   std::map<PackId, std::optional<uint32_t>> versions;
+  Instant versions_until = Instant::min();
 };
 
 // What the copiers between two buckets share.

@@ -146,6 +146,9 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
   co_await require_restorable(log, made.time, request);
   co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
+  Calendar calendar;
+  if (is_full)
+    calendar = (co_await load<CatalogueRecord>(kv_, catalogue_key(group.name))).value.catalogue.calendar;
   Bookmark result;
   co_await update(
       group, request.pinned || request.time || is_full,
@@ -170,13 +173,11 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
                       "the moment expired before it was named");
         const bool is_for_undo = made.name.starts_with(kUndoNameBegins);
         if (bookmarks.size() >= kMaxBookmarks + (is_for_undo ? kMoreForRollbacks : 0)) {
-          const auto spare = std::ranges::find_if(bookmarks, [&](const Bookmark& old) {
-            return !old.pinned && (old.scheduled || !kept.keeps(old.time));
-          });
-          if (spare == bookmarks.end())
+          const Bookmark* spare = find_spare(bookmarks, group.policy, log.committed(), kept, calendar);
+          if (spare == nullptr)
             throw Error(ErrorCode::kFailed, "{} has {} bookmarks, which is the limit: delete some",
                         group.name, kMaxBookmarks);
-          bookmarks.erase(spare);
+          bookmarks.erase(bookmarks.begin() + (spare - bookmarks.data()));
         }
         result = *bookmarks.insert(std::ranges::upper_bound(bookmarks, made.time, {}, &Bookmark::time), made);
       },

@@ -432,7 +432,10 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
         extended(std::move(next.calendar), group.policy, next.state.first_point.value_or(time), time);
     std::vector<Timestamp> wanted = with_pins_of_log(pinned, log_->committed());
     for (const Timestamp moment : spoiled.whole_moments) {
-      const auto spans = [&](const RetentionTier& tier) { return moment >= time - tier.span; };
+      const auto spans = [&](const RetentionTier& tier) {
+        return moment >=
+               (tier.by_calendar ? oldest_period_start(time, tier, next.calendar) : time - tier.span);
+      };
       const auto point = point_at_or_after(moment, next.state, kept, Naming::kByTime);
       if (point && std::ranges::any_of(group.policy.keep, spans)) wanted.push_back(*point);
     }

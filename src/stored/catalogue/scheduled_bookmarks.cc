@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <map>
 
 namespace varve {
 
@@ -19,6 +20,27 @@ const Bookmark* find_scheduled(const std::vector<Bookmark>& bookmarks, Timestamp
     return bookmark.scheduled && (shares(every) || shares(1s));
   });
   return found == bookmarks.end() ? nullptr : &*found;
+}
+
+const Bookmark* find_spare(const std::vector<Bookmark>& bookmarks, const GroupPolicy& policy,
+                           const GroupState& state, const Retention& kept, const Calendar& calendar) {
+  std::vector<Timestamp> frozen;
+  for (const Bookmark& bookmark : bookmarks) {
+    if (!bookmark.pinned && !kept.keeps(bookmark.time)) return &bookmark;
+    if (bookmark.is_frozen) frozen.push_back(bookmark.time);
+  }
+  std::map<Timestamp, Duration> stands_for;
+  for (const RetentionTier& tier : policy.keep) {
+    for (const Timestamp time :
+         one_of_each_period(frozen, {.keep = {tier}}, state, kept, state.time, calendar))
+      stands_for[time] = std::max(stands_for[time], tier.every);
+  }
+  const Bookmark* spare = nullptr;
+  for (const Bookmark& bookmark : bookmarks) {
+    if (bookmark.pinned || !bookmark.scheduled) continue;
+    if (spare == nullptr || stands_for[bookmark.time] < stands_for[spare->time]) spare = &bookmark;
+  }
+  return spare;
 }
 
 }  // namespace varve

@@ -7,6 +7,7 @@
 #include "base/util/units.h"
 #include "node/admin/groups_file.h"
 #include "node/control/group_operations.h"
+#include "stored/catalogue/scheduled_bookmarks.h"
 #include "stored/catalogue/thinnings.h"
 
 namespace varve {
@@ -150,6 +151,22 @@ TEST(Calendar, EachPeriodKeepsItsLastFrozenBookmark) {
   const auto moments = {at("2027-01-05 00:00Z"), at("2027-01-31 00:00Z"), at("2027-02-01 00:00Z")};
   EXPECT_THAT(one_of_each_period(moments, keeping({"month:1y"}, "UTC"), state, {}, state.time),
               ElementsAre(at("2027-02-01 00:00Z"), at("2027-01-31 00:00Z")));
+}
+
+TEST(Calendar, AFullListGivesUpAMonthsFrozenBookmarkLast) {
+  const GroupState state{.time = at("2027-03-01 00:00Z"), .first_point = at("2027-01-01 00:00Z")};
+  const Retention kept{.all_since = at("2027-01-10 00:00Z")};
+  std::vector<Bookmark> list;
+  for (const char* time : {"2027-01-05 00:00Z", "2027-01-30 00:00Z", "2027-01-31 00:00Z", "2027-02-01 00:00Z",
+                           "2027-02-01 12:00Z", "2027-02-02 00:00Z"})
+    list.push_back({.name = time, .time = at(time), .scheduled = true, .is_frozen = true});
+  std::vector<std::string> dropped;
+  while (const Bookmark* spare = find_spare(list, keeping({"day:1y", "month:7y"}, "UTC"), state, kept, {})) {
+    dropped.push_back(spare->name);
+    list.erase(list.begin() + (spare - list.data()));
+  }
+  EXPECT_THAT(dropped, ElementsAre("2027-01-05 00:00Z", "2027-02-01 00:00Z", "2027-01-30 00:00Z",
+                                   "2027-02-01 12:00Z", "2027-01-31 00:00Z", "2027-02-02 00:00Z"));
 }
 
 TEST(Calendar, AChangeThatDropsAPointIsCalledShorter) {
