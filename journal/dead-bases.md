@@ -3,7 +3,7 @@
 ## The problem
 
 With short retention, PostgreSQL's store held about four times what its points need, and its objects kept rising. Skewed writes held 1.57 times. The target was 1.4.
-[The ledger's page](the-ledger.md#a-databases-deltas) blamed chains of deltas, without having counted. Today's figures are in [the manual](../docs/performance/collection.md).
+[The ledger's page](the-ledger.md#a-databases-deltas) blamed chains of deltas, without having counted. Today's figures are in [the manual](../docs/performance.md#collection).
 
 A real run says nothing for 20 minutes, so we wrote `aging-bench`. It plays one group of that benchmark, at a twentieth of its size, to whole nodes in the simulated world, and an hour takes five
 minutes. It then hollows every pack exactly, once with and once without the bytes that are only bases. Figures here are its MB, one run each, unless they say otherwise.

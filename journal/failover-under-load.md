@@ -34,7 +34,7 @@ about half a second when their power is cut, and only then refuse. Longest wait 
 | And 128 KiB once halted, with a machine down after 0.5 s | 1.03 s | 1.14 s |
 
 In the last power cut every epoch was open after 0.8 s, and the rest was working off the queue. The patience was then cut by 0.1 s more. That was
-measured at [a light load](../docs/performance/failover.md#separate-machines), and not again at this one.
+measured at [a light load](figures/failover.md#separate-machines), and not again at this one.
 
 ## Telling a silent machine from a busy node
 

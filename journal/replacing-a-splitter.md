@@ -43,7 +43,7 @@ once each volume had a client and a recent write. The rest came off in small pie
 - Each volume searched for its leader twice more, just after calling it.
 - The successor grew its table of open files, and shook hands for its data connection, while requests waited. It does both before.
 
-What is left is the successor's one loop, which hands about twenty small jobs to other threads for each volume: see [the figures](../docs/performance/failures.md#replacing-a-splitter).
+What is left is the successor's one loop, which hands about twenty small jobs to other threads for each volume: see [the figures](figures/failures.md#replacing-a-splitter).
 So the pause still grows with the number of volumes, and with the time that the state directory's disk takes for six thousand small synced writes.
 
 ## Choices inside it

@@ -14,7 +14,7 @@ The splitter's loop did nearly everything: it read requests, wrote those of up t
 [The thread that finishes a request sends its reply](../docs/design/nbd.md). The alternative was a loop for each volume. That was measured earlier, as a splitter for
 each volume, and [gave little](write-path.md); it would also share no connections, and leave a stalled disk holding its own loop's heartbeats.
 
-On 32 cores, 8 KiB reads went from about 950 MB/s, level with nbdkit, to [about 2,150](../docs/performance.md#reads-through-the-splitter). Reads of 256 KiB gained little, and cost
+On 32 cores, 8 KiB reads went from about 950 MB/s, level with nbdkit, to [about 2,150](figures/write-path.md#reads-through-the-splitter). Reads of 256 KiB gained little, and cost
 half as much CPU again. The 8-core machine on which the old design missed was not measured again: there nbdkit reached 2,320 to 3,089 MB/s, about twice its rate on eight of the 32.
 
 ## Clients that stop reading

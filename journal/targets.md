@@ -31,7 +31,7 @@ The rest of this page has the targets of 0.4.0.
 | --- | --- | --- |
 | The demo protects and restores, and the page on failures opens with the fault model | `scripts/demo`, and [the model](../docs/failures.md#the-fault-model) | Met |
 | Each of 0.3.0's 42 known issues is closed, or argued to be a limit | [Some are open, or only narrowed](../docs/known-issues.md) | **Missed** |
-| The testers' cases and their checker pass | [202 of 203 cases pass](simulator.md#the-testers-cases), 11 as mended copies. [Three of a checker's five runs failed](../docs/performance/failures.md), with no write lost | **Missed** |
+| The testers' cases and their checker pass | [202 of 203 cases pass](simulator.md#the-testers-cases), 11 as mended copies. [Three of a checker's five runs failed](figures/failures.md), with no write lost | **Missed** |
 | The simulator draws memory snapshots and pauses, its judges lose their excuses, and the models cover the new rules | It [draws both](../docs/testing.md#the-simulator), with [narrower excuses](judges.md). No model has the clocks or thinning | Met in part |
 | 100,000 seeds pass | [Three of the first 10,000 fail](simulator.md#the-last-sweep-for-040) | **Missed** |
 | These families' code shrinks | Lines for [a start](never-roll-forward.md): 1,828 to 1,011. [Which disk](which-disk.md): 1,199 to 977. [Whose bucket](whose-bucket.md): 1,888 to 1,923. [Clocks](clock-readings.md): 695 to 796, and [more since](confirmed-labels.md). [etcd](etcd-barrier.md): 673 to 1,203 | **Missed** in three of five |
@@ -43,8 +43,8 @@ Figures without a link are of [the last set](burst-benchmark.md#the-last-set-for
 | Target | Latest | |
 | --- | --- | --- |
 | 275 MB/s on 8 cores, warm, for minutes | 253, 285, 276, with 36 s of writes | **Missed** |
-| 450 MB/s on 16 cores | [383, once](../docs/performance/reduction.md#the-burst) | **Missed** |
-| 200 MB/s for one LevelDB volume | [175 from first to last, once](../docs/performance/reduction.md#the-burst) | **Missed** |
+| 450 MB/s on 16 cores | [383, once](figures/reduction.md#the-burst) | **Missed** |
+| 200 MB/s for one LevelDB volume | [175 from first to last, once](figures/reduction.md#the-burst) | **Missed** |
 | 24 CPU s/GB | 27 to 39 | **Missed** |
 | 8 GB for a node | 7.1 | Met |
 | 8.3 to 1, warm, at 50 MB/s | | Not run |
@@ -74,14 +74,14 @@ Figures without a link are of [the last set](commit-roofline.md#the-last-set-for
 | A splitter takes 4 CPU s/GB there | 7.1, 9.3 | **Missed** |
 | A p99 of 5 ms on three nodes, lumpy | [6.7 and 7.1](commit-roofline.md#what-the-slowest-1-wait-for), with a trial change | **Missed** |
 | The simulator and the model cover the order, with planted bugs | [`primary.pml`](../docs/testing.md#models); an early answer and a missing intent are planted | Met |
-| Real power cuts lose nothing | [None lost](../docs/performance/failures.md). Those of separate machines are of an earlier release | Met on one machine |
+| Real power cuts lose nothing | [None lost](figures/failures.md). Those of separate machines are of an earlier release | Met on one machine |
 | The README says what protection costs | [It does](../README.md#figures) | Met |
 
 ## Ten times the estate
 
 | Target | Latest | |
 | --- | --- | --- |
-| All protected within 60 s of a storm, also with a rack lost | [0.9 to 4.2 s, and 8 to 17](../docs/performance/failover.md#overload) | Met |
+| All protected within 60 s of a storm, also with a rack lost | [0.9 to 4.2 s, and 8 to 17](figures/failover.md#overload) | Met |
 | 2,000 groups and 24,000 volumes, with lag under 30 s | [23 s, at 3 MB/s, once](work-for-each-node.md), as are the next three rows | Met |
 | There: `status`, a scrape and `report` in 1 s | 0.6, 0.5 and 0.8 s. `status --json` takes 1.4 | Met, but for JSON |
 | There: at most twice the requests of 200 groups | etcd 1.7 times, and the store 10 | **Missed** for the store |
@@ -90,39 +90,39 @@ Figures without a link are of [the last set](commit-roofline.md#the-last-set-for
 | All nodes restart in 5 s, with 1,000 groups | [About 9 s](many-failovers-at-once.md) | **Missed** |
 | The usual p99 within 5 s of a stalling disk, or a thin link | [Within 5 s, and 6](grey-failures.md), once | **Missed** for the link |
 | 18 pairs of 12 nodes, with load within 1.25 of the mean | [18, and 1.19](copysets.md#figures) | Met in the simulated world |
-| 120 separate nodes carry that estate at 85%, and lose a rack | [92% on 86 nodes](../docs/performance/estate.md#at-86-nodes), with two groups each and an earlier release | Not run |
+| 120 separate nodes carry that estate at 85%, and lose a rack | [92% on 86 nodes](figures/estate.md#at-86-nodes), with two groups each and an earlier release | Not run |
 | The simulator has overload and grey failures | [Slow processors and disks, and lost packets](../docs/testing.md#the-simulator) | Met |
 
 ## Upkeep
 
-The first three rows are of [single runs of 15 minutes](../docs/performance/collection.md#space-against-traffic), where an hour was asked for.
+The first three rows are of [single runs of 15 minutes](figures/collection.md#space-against-traffic), where an hour was asked for.
 
 | Target | Latest | |
 | --- | --- | --- |
 | Stored over needed: 1.5 alone, and 1.3 with an upkeep node | 1.76 if even and 2.34 if skewed; 1.32 | **Missed** |
 | Uploads: 1.7, and 1.1 | 1.07 and 1.19; 1.00 | Met |
 | Downloads: 0.8, and 0.1 | 0.50 and 0.62; 0.21 | **Missed** with the node |
-| A database stores 1.5 times its need | [About 2.4](../docs/performance/collection.md), before prices | Not run |
+| A database stores 1.5 times its need | [About 2.4](figures/collection.md), before prices | Not run |
 | The number of objects levels off | Still rising after 15 minutes | **Missed** |
-| A database's cold page fetches 0.5 MB | [0.6 to 9.1 MB](../docs/performance/recovery.md#cold-reads) | **Missed** |
-| PostgreSQL reaches 100 transactions a second within 10 s | [After 20 to 30 s](../docs/performance/recovery.md#cold-reads) | **Missed** |
+| A database's cold page fetches 0.5 MB | [0.6 to 9.1 MB](figures/recovery.md#cold-reads) | **Missed** |
+| PostgreSQL reaches 100 transactions a second within 10 s | [After 20 to 30 s](figures/recovery.md#cold-reads) | **Missed** |
 | `plan` leaves a third of the link each way | [316 and 312 TB a month](../docs/sizing.md), where 400 MB/s carry about 1,040 | Met |
-| `plan` is within 25% of these runs | [Compared only before prices](../docs/performance/bill.md) | Not run |
+| `plan` is within 25% of these runs | [Compared only before prices](figures/bill.md) | Not run |
 | Models, the simulator and planted bugs cover the collector | [They do](../docs/testing.md#models) | Met |
-| An hour's soak restores 500 points | [1,098](../docs/performance/collection.md#under-faults), with the earlier collector | Not run |
+| An hour's soak restores 500 points | [1,098](figures/collection.md#under-faults), with the earlier collector | Not run |
 | Every earlier format opens, and is collected | [A test](../tests/system/test_stored_formats.py) | Met |
 
 ## A second site
 
 | Target | Latest | |
 | --- | --- | --- |
-| A standby of 200 groups, under 50 MB/s of real data, is 30 s behind and downloads 1.3 times | [6 s and 1.02 times](../docs/performance/second-site.md), at 15 MB/s of generated rows | Not run at that load |
-| PostgreSQL serves within 60 s of losing the site, also with ten times the data | [20 s from a standby](../docs/performance/second-site.md). [20 to 22 s](first-write.md) on restored disks of 86 and 791 MB, and 24 to 82 on empty ones | Met, but for empty disks |
-| Failing back after 1% has changed downloads 3% | [81%](../docs/performance/second-site.md) | **Missed** |
-| And stops applications for 30 s | [19 s, once](../docs/performance/second-site.md) | Met |
+| A standby of 200 groups, under 50 MB/s of real data, is 30 s behind and downloads 1.3 times | [6 s and 1.02 times](figures/second-site.md), at 15 MB/s of generated rows | Not run at that load |
+| PostgreSQL serves within 60 s of losing the site, also with ten times the data | [20 s from a standby](figures/second-site.md). [20 to 22 s](first-write.md) on restored disks of 86 and 791 MB, and 24 to 82 on empty ones | Met, but for empty disks |
+| Failing back after 1% has changed downloads 3% | [81%](figures/second-site.md) | **Missed** |
+| And stops applications for 30 s | [19 s, once](figures/second-site.md) | Met |
 | A clone of 40 GB takes a write in 5 s | [2.0 to 2.4 s](first-write.md), with 791 MB of data in it | Met |
 | And grows the bucket by under 5% | [23 to 35%](first-write.md) | **Missed** |
-| The simulator and real kills leave no standby, fill or mirror torn | [None was, in 575 real faults](../docs/performance/failures.md). [The simulator](../docs/testing.md#the-simulator) draws no mirror, which has unit tests | Met in part |
+| The simulator and real kills leave no standby, fill or mirror torn | [None was, in 575 real faults](figures/failures.md). [The simulator](../docs/testing.md#the-simulator) draws no mirror, which has unit tests | Met in part |
 | A whole history comes back from a mirror, on MinIO too, and losses are healed | [Tests](../tests/system/test_mirror.py) | Met |
 | A runbook that someone else has followed | Model testers [rehearsed](roll-call.md) and [failed back](restoring-what-differs.md) by earlier forms of [it](../docs/disaster.md) | Met in part |
 

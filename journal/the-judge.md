@@ -122,7 +122,7 @@ bites, we judged one run's 80 restores of times again with every reading falsifi
 
 ## Earlier runs
 
-None of these runs lost a saved write or gave wrong bytes. [The figures](../docs/performance/failures.md) have the current ones.
+None of these runs lost a saved write or gave wrong bytes. [The figures](figures/failures.md) have the current ones.
 
 | Commit | Where | Faults | Verdict |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 The first collector read all history, and the directory of every needed pack, each time: 1.5 requests for each object, or five hours at 12 million packs. One node hollowed, within 8% of the
-uplink and 2,000 packs a collection. At 30 MB/s of skewed writes the store held 2.4 times its need, and rising. Today's figures are in [the manual](../docs/performance/collection.md).
+uplink and 2,000 packs a collection. At 30 MB/s of skewed writes the store held 2.4 times its need, and rising. Today's figures are in [the manual](../docs/performance.md#collection).
 
 ## Designs
 

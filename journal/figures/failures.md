@@ -1,5 +1,7 @@
 # Failures
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 ## With standbys, mirrors, fills and bypasses
 
 A model tester's checker, which shares no code with Varve, recorded clients and operators at `68ce619`. Five runs each had four nodes, three hosts, a standby, a mirror and an upkeep node.
@@ -14,12 +16,12 @@ They shared one overloaded machine, so waits were not judged. All ended before t
 | Bypasses | 53. Each write that was made alone lay in a recorded gap |
 
 Three of the five runs **failed** on something else. `gc` took over 200 s twice. A warning was still in `status` minutes after the last fault, twice. One group reported a lag of 0 in a gap
-that had opened without the loss of a copy. [The journal](../../journal/second-checker.md) has each.
-Two later runs, at `c881bbd3`, [failed too](../../journal/second-checker.md#on-the-last-commit): the checker's second store hung under the mirror, and four gaps were not accounted for.
+that had opened without the loss of a copy. [The journal](../second-checker.md) has each.
+Two later runs, at `c881bbd3`, [failed too](../second-checker.md#on-the-last-commit): the checker's second store hung under the mirror, and four gaps were not accounted for.
 
 ## Nodes, hosts and the store
 
-[The check of the promises](../promises.md), at `34af618`. The last 52 faults on one machine ran at `9ed6c8a`, and the last 22 on separate machines at `d1b31e1`.
+[The check of the promises](../../docs/promises.md), at `34af618`. The last 52 faults on one machine ran at `9ed6c8a`, and the last 22 on separate machines at `d1b31e1`.
 No saved write was lost, no restore was wrong, and on separate machines every wait was within its limit.
 
 | | One machine | Separate machines |

@@ -1,5 +1,7 @@
 # The nightly burst
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 `-m bench.night CASE`, on 8 cores: four nodes and an 8 MB/s uplink, a fiftieth of the full estate's. Hosts write 1.5 times the uplink, and
 7.5 times for 90 s, of data that reduces 4:1. A node is killed in the burst, for good. Each case ran three times, at `027693f`,
 and the full night once, on 4 cores.
@@ -29,7 +31,7 @@ The backlog lasts from the first lag over 20 s to the last. The forecast takes a
 a short night. Loud groups can get more than drains because the journals go on filling while the hosts slow down. The plot is of the run with
 the worst quiet p99.
 
-![The `slow` night: hosts' rate, the uplink, the journals, lag and write waits over time](../night.png)
+![The `slow` night: hosts' rate, the uplink, the journals, lag and write waits over time](../../docs/night.png)
 
 ## The reported lag
 

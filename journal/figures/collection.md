@@ -1,11 +1,13 @@
 # Collection
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 ## Space against traffic
 
 `-m bench.upkeep even|skewed --rate 5 --minutes 15`. Three groups write new 8 KiB pages over a link of two thirds of their rate, with `--keep-all 60s --keep 30s:3m --keep 2m:8m`. Traffic is on the site's link, for each byte of new packs.
 Each row is the last four minutes of one run, at or just before `c0d7c07a`, on an overloaded machine. Each ended with a clean `check --read-data`.
 
-| Writes | [Prices](../upkeep.md) | Stored over needed | Uploads | Downloads |
+| Writes | [Prices](../../docs/upkeep.md) | Stored over needed | Uploads | Downloads |
 | --- | --- | --- | --- | --- |
 | *Target* | | *1.5* | *1.7* | *0.8* |
 | Even | The defaults | 1.76: **missed** | 1.07 | 0.50 |
@@ -14,7 +16,7 @@ Each row is the last four minutes of one run, at or just before `c0d7c07a`, on a
 | *Target with an upkeep node* | | *1.3* | *1.1* | *0.1* |
 | Skewed | The defaults | 1.32: **missed** | 1.00 | 0.21: **missed** |
 
-The number of objects was still rising when these runs ended. No run has lasted an hour, or had a database. [The journal](../../journal/upkeep.md#when-to-rewrite) has a model's whole curve.
+The number of objects was still rising when these runs ended. No run has lasted an hour, or had a database. [The journal](../upkeep.md#when-to-rewrite) has a model's whole curve.
 
 ## Does the store level off?
 
@@ -42,20 +44,20 @@ The first two runs ended with a clean `check --read-data`; PostgreSQL's ended wi
 
 - **A collection of new pages takes about 20 s** here, most of it round trips on a busy downlink. That is a third of `--keep-all`, and what expires meanwhile is reckoned at a fifth of the store's need. That
   share falls as retention grows.
-- **[Refresh](../design/history.md#refresh) stores cold data twice** until the older points expire, in up to a twelfth of the store.
+- **[Refresh](../../docs/design/history.md#refresh) stores cold data twice** until the older points expire, in up to a twelfth of the store.
 - **A collection of PostgreSQL's deltas takes 2.5 to 3 minutes**, since it reads the store nearly twice. After 23 minutes, 2.2 GB of its packs were shown by moments that had not been thinned yet, 0.7 GB were only
   the bases of those, and 1.0 GB were dead.
 - **PostgreSQL's objects rose** because refresh did not see which packs had been hollowed. That is mended since `9b0af53`, which has only been simulated.
 
 `aging-bench` plays one such database, at a twentieth of its size, to whole nodes in the simulated world. Give it the folder of the [stream](../../bench/streams/README.md) `pgsteady`. At `9b0af53` the last two quarters
-of an hour held 2.4 times their need, in 1,693 and 1,566 objects. [The journal](../../journal/dead-bases.md) has what was tried.
+of an hour held 2.4 times their need, in 1,693 and 1,566 objects. [The journal](../dead-bases.md) has what was tried.
 
 ## What a collection costs
 
 With nothing to free, `varve gc` made 354 requests for 12,183 packs and 12,790 timeline objects, or 0.014 for each (target 0.05), in 8 s. It made 277 for a tenth of them.
 
 `collector-bench` (`cmake --build --preset release --target collector-bench`) goes further. It writes the real timelines and pack directories of 40 days, with hourly points for 30, and has real
-nodes adopt them in the simulated world, where a request takes 50 to 300 ms. Packs have no frames, and 16 pieces each. Hollowing and the scrub's downloads are left out. These rows also lack thinning's last looks, which it now takes: [the journal](../../journal/upkeep-on-every-node.md#last-looks) has a run with those. Time is simulated, and excludes the CPU's,
+nodes adopt them in the simulated world, where a request takes 50 to 300 ms. Packs have no frames, and 16 pieces each. Hollowing and the scrub's downloads are left out. These rows also lack thinning's last looks, which it now takes: [the journal](../upkeep-on-every-node.md#last-looks) has a run with those. Time is simulated, and excludes the CPU's,
 which is that of all nodes together. Each row is one run, just before `13e9c27` unless it says otherwise.
 
 | Packs, groups | Nodes | Collection | Time | CPU | Requests | Most of one node | Downloads |

@@ -1,5 +1,7 @@
 # A whole estate
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 `-m bench.estate hosts` and `observe`, on separate virtual machines: 12 nodes of 8 cores, three more for etcd, the lab's slow store, and 408
 splitters with 2,448 volumes of 32 MiB on 12 machines of 6 cores. The load is uneven, in an open loop, and reduces 4:1. The uplink is 400 MB/s.
 Waits count from when each write was due. They are the median host machine's, with the worst one's in brackets. Each case ran once, at `49ddfdfa`.
@@ -20,7 +22,7 @@ compared. The machines' network is tunnelled, so `-m bench.round_trip` times two
 | Requests to etcd, a second | 425 | 481 | Flat |
 
 In the burst the host machines, with 34 splitters each, had no core or disk to spare. The waits at 600 MB/s leave out the first 20 s. `-m bench.machine_use` on each machine and
-`-m bench.where_time_goes` show [where the time goes](../../journal/where-the-time-goes.md). The p99 with no network is in [the steady load's figures](../performance.md#steady-load).
+`-m bench.where_time_goes` show [where the time goes](../where-the-time-goes.md). The p99 with no network is in [the steady load's figures](write-path.md#steady-load).
 
 `-m bench.moves` moves a group's leader 30 times under 50 MB/s, on one machine. In three runs the longest wait of a write was 34 to
 46 ms (goal 100).
@@ -79,7 +81,7 @@ balance within 1.25.
 ## 2,000 groups and 24,000 volumes
 
 `-m bench.large_estate --on-host 500`, once: 12 nodes, 48 splitters, etcd and the store on 10 cores of one machine, with files in memory.
-Every group then took a share of 3 MB/s, and all were restored and compared. [The journal](../../journal/work-for-each-node.md) explains the misses.
+Every group then took a share of 3 MB/s, and all were restored and compared. [The journal](../work-for-each-node.md) explains the misses.
 
 | | | Goal |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Failover
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 `-m bench.failover --each 10` at 50 MB/s, at `df567278`: four nodes, three etcd members and eight groups on 8 cores of a virtual machine of 32. The runs of [overload](#overload) had other cores of it.
 Each fault counts with the longest wait of any write.
 
@@ -30,7 +32,7 @@ Since `7d88c1c` a node that returns gets new links, which is meant to cure the l
 ## Overload
 
 `-m bench.storm` holds 12 nodes in three racks to too few cores for 15 s, kills a node or a rack halfway through, and gives the cores back. It then times how long
-it takes until `status` shows all 2,000 groups as protected, with all their copies. [The design](../design/overload.md) says how recovery slows down meanwhile.
+it takes until `status` shows all 2,000 groups as protected, with all their copies. [The design](../../docs/design/overload.md) says how recovery slows down meanwhile.
 
 These are three runs of each at `df567278`, with the defaults, under `taskset` on ten cores: two volumes in a group, 100 hosts, 3 MB/s of small, skewed writes, and all files in memory.
 The nodes have five of the cores, and three in the shortage. The two kinds ran side by side, on separate cores of one machine.
@@ -43,7 +45,7 @@ The nodes have five of the cores, and three in the shortage. The two kinds ran s
 No slow node was called down. After each recovery, every group's `latest` equalled its primary, and the groups of the 20 busiest volumes restored exactly at a moment of the shortage.
 Before the shortage a node took 25 to 27% of a core. An idle one, of three that have 100 groups, takes 5%.
 
-On six cores this estate has no CPU to spare even with no fault, and `status` did not show all groups as protected within 100 s. [The journal](../../journal/failover-storm.md) has that, and the comparison with `6edc5e47`.
+On six cores this estate has no CPU to spare even with no fault, and `status` did not show all groups as protected within 100 s. [The journal](../failover-storm.md) has that, and the comparison with `6edc5e47`.
 
 ## With 0.1.0's write path
 
@@ -52,5 +54,5 @@ With no fault, 300 MB/s for 100 s on 8 cores caused no failover and no election 
 120 nodes and 240 splitters fit on 8 cores only just. In one run of `-m bench.estate here --nodes 120 --hosts 240` at 20 MB/s, a kill
 cost 92 ms. Earlier in that run, when every node took the memory for its first batch at once, writes waited up to 10 s.
 
-[The journal](../../journal/failover-time.md) has the alternatives, and why etcd's elections are not quicker.
-[Another entry](../../journal/failover-under-load.md) has what slowed failovers on separate machines.
+[The journal](../failover-time.md) has the alternatives, and why etcd's elections are not quicker.
+[Another entry](../failover-under-load.md) has what slowed failovers on separate machines.

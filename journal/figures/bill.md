@@ -1,5 +1,7 @@
 # The store's bill
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 `-m bench.bill` writes 90 MB/s to three nodes, and counts for 80 s. Each row is one run, at `e6cb7cf`, on one machine that was overloaded by other work.
 
 | Groups | Commits a second | Requests a second | `varve plan` says at most | Highest lag |

@@ -1,12 +1,14 @@
 # Reduction
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 Host bytes for each byte that the store received, timelines, catalogues and retries included, on [real write streams](../../bench/streams/README.md).
 One node reduces each stream, with default settings but for a journal of 2 GiB. The middle and the end of each are restored from the store alone, and compared.
 
 ## The burst
 
 `-m bench.burst FOLDER FOLDER`, at `699cca6e`: one node of 8 cores, an uplink of 36 MB/s, and 10.6 GB of PostgreSQL, LevelDB, Redis and rotated logs in eight groups. Their text never repeats, and no tuning saw it.
-Each cell has all runs, in order. [The journal](../../journal/burst-benchmark.md#the-last-set-for-040) has the commands, the host's noise, and 0.3.0 beside these.
+Each cell has all runs, in order. [The journal](../burst-benchmark.md#the-last-set-for-040) has the commands, the host's noise, and 0.3.0 beside these.
 
 | | Steady MB/s | First to last | Ratio | CPU s/GB | Memory, GB | A quiet group's p99, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -76,7 +78,7 @@ The figures below for these six are of 0.1.0, on other captures and 8 quiet core
 
 Over 400 groups a database's log and its pages go to different nodes.
 
-**These ratios need the old data in the node's [caches](../design/reduction.md#the-caches).** The streams' volumes hold at most 1.1
+**These ratios need the old data in the node's [caches](../../docs/design/reduction.md#the-caches).** The streams' volumes hold at most 1.1
 GB, and were copied just before. Measure your own with `varve plan --measure`.
 These are geometric means of the six, for the reducer alone (`reducer-bench FOLDER --scratch DIR --index --disk-cache 8000`):
 
@@ -86,7 +88,7 @@ These are geometric means of the six, for the reducer alone (`reducer-bench FOLD
 | Nearly every page has left memory (`--cache 128 --batch 16`) | 23.9 | 14.0 |
 | All six at once on one node (`pg+pgtext+...`), in total bytes | 16.7 | 10.7 |
 | The same, with a disk cache that is too small (`--disk-cache 2000`) | 13.9 | |
-| The first copy is in neither cache, and is borrowed from the store (`--restart`), before borrowing had [an allowance](../design/reduction.md#the-index) | 21.4 | 21.5 |
+| The first copy is in neither cache, and is borrowed from the store (`--restart`), before borrowing had [an allowance](../../docs/design/reduction.md#the-index) | 21.4 | 21.5 |
 | The same without borrowing, which gains little on a large volume (no `--index`) | 14.7 | 14.7 |
 
 **Restarts, moves and failovers** (`-m bench.caches FOLDER`). The second half of `pgtext`, with the default memory and effort, and an ample disk cache. The target is to lose at most a tenth.

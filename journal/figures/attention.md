@@ -1,5 +1,7 @@
 # Noticing trouble
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 ## On the console, and in Prometheus
 
 `-m bench.attention`: three nodes and 200 groups, with 21 splitters and 2 MB/s of writes. Chromium has the overview open in a window
@@ -22,7 +24,7 @@ stay up to date. When the page's own node is frozen or killed, it keeps its figu
 ## Suspected encryption on real streams
 
 `-m bench.streams.alarm FOLDER` replays 0.7 to 0.9 GB of each [capture](../../bench/streams/README.md) at 50 MB/s, and then overwrites the volume with
-random bytes at 20 MB/s. The alert comes once the attack has written [the threshold](../recover.md#suspected-encryption), so a slower one takes longer:
+random bytes at 20 MB/s. The alert comes once the attack has written [the threshold](../../docs/recover.md#suspected-encryption), so a slower one takes longer:
 on a volume of 5 GiB or more, an attack under 4.5 MB/s **misses** the goal of a minute.
 
 | Stream | Volume | False alerts | The alert, after | Its last clean moment |

@@ -1,5 +1,7 @@
 # Getting data back
 
+These are [past runs](README.md). [The manual](../../docs/performance.md) has the current figures.
+
 These are at `027693f`, on 8 cores, unless they say otherwise.
 
 **The first read** (`-m bench.first_read`): from starting `varve serve` to reading a block that was edited every 10 ms, on
@@ -38,7 +40,7 @@ database that is sixteen times as large, but its scratch file stayed in memory.
 
 **A rollback** (`-m bench.restore rollback`, also with `--data random`, and `databases`; one run each) writes only what differs. Each cell has its
 time and its download, as a share of a full restore's; the goal is 5%. In brackets is all traffic, both ways, until the
-rollback's own writes have been reduced and shipped. All figures for rollbacks on this page leave out [the reading back of the present](../recover.md#rolling-back), as `--no-undo-check` does.
+rollback's own writes have been reduced and shipped. All figures for rollbacks on this page leave out [the reading back of the present](../../docs/recover.md#rolling-back), as `--no-undo-check` does.
 That downloads what has changed once more: for 32 MiB of incompressible data, 34 MB and 1.7 s.
 
 | The change | The old bytes are in a node's `upload_cache` | They are only in the store |
@@ -51,7 +53,7 @@ That downloads what has changed once more: for 32 MiB of incompressible data, 34
 | Of pgtext | 0.8 s, 0.7% (0.8%) | 1.9 s, 40% (43%): **missed** |
 | Of maria | 1.1 s, 1.1% (1.2%) | 2.0 s, 105% (123%): **missed** |
 
-The first four rows are stored [in strips](../design/reduction.md#what-a-read-costs), and a plain database's pages are not. Here the cache was as
+The first four rows are stored [in strips](../../docs/design/reduction.md#what-a-read-costs), and a plain database's pages are not. Here the cache was as
 large as the stored volume. At 600 MB/s and 4:1, twelve nodes with 600 GB each hold the last 13 hours of uploads.
 
 **An aged volume** (`-m bench.restore aged`, one run each): 1 GiB, overwritten at random in 8 KiB eight times, and restored after each time.
@@ -61,8 +63,8 @@ large as the stored volume. At 600 MB/s and 4:1, twelve nodes with 600 GB each h
 | 4:1 data | 2.75 | 9.0% | 3.7 s |
 | Incompressible (`--data random`) | 2.42 | None | 11.9 s |
 
-[Refresh](../design/history.md#refresh) holds the first row down, and strips alone the second. A group whose restore would fetch under 256 MiB
-is not refreshed. [The journal](../../journal/getting-data-back.md#an-aged-volume) has the runs without either.
+[Refresh](../../docs/design/history.md#refresh) holds the first row down, and strips alone the second. A group whose restore would fetch under 256 MiB
+is not refreshed. [The journal](../getting-data-back.md#an-aged-volume) has the runs without either.
 
 **Applications** (`VARVE_TEST_MOMENTS=20 VARVE_GUEST=1`, `test_databases.py` and `test_guests.py`): PostgreSQL under pgbench, on two
 splitters, and SQLite on XFS each recovered at 20 of 20 random moments with exactly the right transactions. `bisect` found a `DROP TABLE`, and
@@ -117,7 +119,7 @@ timeline's layers, so on a volume much larger than this it may exceed 128 KB.
 ## Cold reads
 
 **One page of real data** (`reducer-bench FOLDER NAME --cold`, at `e3a2622`, the mean of 200 reads), for a reader that has nothing, without the timeline. The goal
-of 128 KB is **missed** on all of them, since it would [cost too much uplink](../../journal/cold-reads.md).
+of 128 KB is **missed** on all of them, since it would [cost too much uplink](../cold-reads.md).
 
 | MB for 8 KiB | pgstock | pgtext | leveldb | logs |
 | --- | --- | --- | --- | --- |
