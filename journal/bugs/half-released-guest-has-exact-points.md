@@ -9,7 +9,7 @@ Other volumes of the group have their later writes, so such a point is no moment
 
 `status` does say "half moved", once the command has gone. But if `vm protect` is the way on, its gap opens only then, so the day stays exact in the history of a guest that was never released.
 
-That breaks the README's second promise. [The manual](../../docs/vms.md#if-a-command-is-cut-short) says that such a guest's last point is from when the release began.
+That breaks the README's second promise. [The manual](../../docs/vms.md#when-something-goes-wrong) says that such a guest's last point is from when the release began.
 
 ## Cause
 

@@ -23,3 +23,31 @@
 ## The comparison after a crash
 
 Until the comparison has passed a range, the first write there waits for its checksum to be saved, so it erases no evidence.
+
+If the primary cannot be compared, the moments since the crash stay unproven. `varve verify --repair` ends the comparison at once.
+
+## Rarer single failures
+
+| Failure | Cost | What to do |
+| --- | --- | --- |
+| One node cannot reach the store or etcd | Its groups ship nothing for about 20 s, until other nodes take them | Mend its link |
+| Nodes fail again and again | Each new leader ships its backlog afresh, so journals fill and hosts are slowed | [Size the journals](../../docs/sizing.md) for minutes of writes |
+
+| Failure | Cost | What to do |
+| --- | --- | --- |
+| Both copies give read errors | The group ships nothing, and after a restart its writes wait | Mend either disk, which loses nothing. Or run the `varve group accept-loss` that `status` gives, which opens a gap |
+
+| Failure | Cost | What to do |
+| --- | --- | --- |
+| A primary goes back, loses synced writes, or is written by another program | The primary is kept, and copied again inside [a gap](../../docs/primaries.md#which-moments-are-affected). The moment before is pinned for seven days | To go back, run the `rollback` that `varve group show` names |
+| A host goes back to a snapshot, or loses its state directory or its primary | The disk is refused unless it equals `latest`. Accepting a disk copies the volume again, inside a gap | Restore the volume, or [say what the disk holds](../../docs/recover.md#protecting-another-disk) |
+
+## Witnesses
+
+| Witness | Knows of |
+| --- | --- |
+| A splitter that has kept running, or that stopped cleanly | Every write |
+| etcd, while it was up | Writes older than 200 ms, or 10 ms for each node if that is longer, and every moment that was called exact |
+| The store | Every moment that was called exact while etcd was down |
+| A host's state directory | Writes older than 200 ms and one sync. After a kill, every write |
+| The primary, in the background comparison | Any write of which it still holds a byte |

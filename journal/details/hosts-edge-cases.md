@@ -1,6 +1,6 @@
 # Hosts' edge cases: details
 
-Rare cases and exact rules that [the manual's page](../../docs/hosts-edge-cases.md) leaves out.
+Rare cases and exact rules that [the manual's page](../../docs/hosts.md) leaves out.
 
 ## Starts
 
@@ -17,10 +17,26 @@ Volumes start one by one, and one whose primary hangs starts when that answers. 
 
 As a container's first process, `varve` passes signals on and reaps orphans, and a child does the work.
 
+The splitter accepts connections once all volumes have started, or after 5 s if at least one has. A client of a volume that is still starting waits.
+The splitter exits with an error when it has no volume left to serve.
+
+| Situation | What happens |
+| --- | --- |
+| A reverted or cloned host of a `gap` group cannot reach the cluster | It may start alone, and stops serving that volume once it reaches the cluster |
+
 ## Copies
 
 What the host trims or overwrites during a copy, 256 KiB or more at a stretch, is not read at all. Copies and comparisons read past the host's page cache.
 Each host that copies adds its own allowance to the backlog, and stops there while the store is down.
+
+All groups' writes queue behind a copy on their way to the store, so copies are held back:
+
+| Situation | What happens |
+| --- | --- |
+| A host's copies are ahead of the store by 512 MiB, or by a minute of shipping if that is more | First copies wait, and so do resyncs of over 8 GiB |
+| The journals are over half full | First copies and resyncs slow to 1 MB/s |
+
+A block device does not report its holes, so they are read too.
 
 ## Replacements
 
@@ -36,6 +52,16 @@ A splitter of 0.1.0 cannot be replaced.
 | A retired volume is left out, and the new splitter fails | The old one serves on without that volume, which stays retired |
 | The new splitter hangs while it starts its volumes | It is killed after about 15 s |
 
+The two splitters must run as the same user, in the same network namespace. If none is running, `--replace` is an ordinary start.
+
+| Situation | What happens |
+| --- | --- |
+| A volume that has clients is left out, or is given another primary | Refused. Disconnect the clients first |
+| An added volume's primary or group is missing, or a primary does not answer for 15 s | Refused |
+| The cluster is unreachable, etcd has no quorum, or the state directory takes no writes | Refused |
+| A volume is frozen, stalled, or being resized or rolled back | The replacement waits for up to 30 s, and is then refused |
+| `--listen` has changed | Connected clients stay. If the new address overlaps the old, as `0.0.0.0` does on the same port, go through another port in two replacements |
+
 ## Freezes
 
 | Situation | What happens |
@@ -47,3 +73,28 @@ A splitter of 0.1.0 cannot be replaced.
 | A host's config has a mistake | There is no bookmark |
 | The splitter crashes | `thaw` runs at its next start, while the volumes are served. A `freeze` or `thaw` that is still running is killed first |
 | You press Ctrl-C once | The command finishes first |
+
+| Situation | What happens |
+| --- | --- |
+| A host does not answer, or its splitter is stopped | No host is frozen, and there is no bookmark. The application may still be running there |
+| An earlier `thaw` is still running | There is no frozen bookmark until it ends. The error names its process |
+
+## In a container
+
+`varve` can be the first process, and needs no init. Keep `/dev/shm` across restarts, or the splitter's downtime [may be unproven](../../docs/overload.md#a-silent-host).
+If `/var/tmp` is read-only, scratch files go to `/tmp` or `/dev/shm`, so give a large restore [`--scratch`](../../docs/recover.md#memory-and-scratch-space).
+
+## Resizing
+
+If the added room already holds data, that data is kept, and copied inside a gap.
+
+Before a shrink, Varve reads the part to be cut off back from the store, and finishes any pending [comparison](../../docs/primaries.md#comparing-a-primary-with-its-history).
+A splitter without root cannot see all other writers, so it always compares the whole primary first. A shrink is refused while another program has the primary open for writing.
+
+## Disks that are in use
+
+A restore also refuses a target that is open for reading. Only root sees which devices other users have open.
+
+## A primary that fails
+
+After a failed write, the gap stays open until the primary has worked for 2 s, or up to 32 s after repeated failures. While a range cannot be read, `varve verify` fails.

@@ -25,3 +25,18 @@ The options of `volume add` hold only for the volumes that are named with them. 
 - A volume whose group was deleted stays unprotected after restarts too.
 - Freeze and thaw commands run without a terminal. They get the splitter's environment, but not the store's keys, or what systemd meant for the splitter, such as `NOTIFY_SOCKET`.
 - A scheduled bookmark that is made late is named for when it was made.
+
+Changes to `--tls-certificates` count for new connections within seconds. `status` reports the end of the server's certificate, or the authority's, a month ahead.
+
+If the splitter is killed in the middle of a write, its second process, `varve-finisher`, completes that write. History is made to match the primary before the volume is served. The moment before is pinned because a clone of the host would look the same. A splitter may be started with no volume at all.
+
+A scheduled bookmark that was missed is made late.
+
+## Ending protection
+
+| The administrator runs | The application sees |
+| --- | --- |
+| `varve group delete` | Nothing. If the group is created again, the splitter's next start protects the volume in it |
+| `varve volume retire`, while the splitter is in contact | Nothing |
+| `varve volume retire` while the splitter is silent, or `varve volume move` | I/O errors once the splitter hears of it, since another host may be running the same application |
+| `varve credentials revoke` | [A stall](../../docs/overload.md). Overwrite the config with a new one for the same name, and protection resumes without a restart |

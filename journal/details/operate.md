@@ -24,6 +24,8 @@ A forecast uses the last half minute's rates. Groups that queue for a full uplin
 
 In CSV, a name that a spreadsheet would read as a number or a date gets a leading `'`.
 
+In the console, a time without a zone is read in the browser's zone.
+
 ## How a member of etcd starts
 
 A member cannot tell its own disk from an old copy, so a start goes by this table.
@@ -47,3 +49,36 @@ The members drop old revisions every 30 s, and have a quota of 8 GB. If it fills
 A second process beside each member keeps revoked nodes out. It wakes itself if it is stopped by a signal, and if it ends, the member gets SIGTERM. If etcd refuses a flag, is older than the cluster, or skips a minor release, `varve etcd` says so and changes nothing. Of the environment, etcd gets only `PATH`, `TZ`, `NOTIFY_SOCKET`, `GOMAXPROCS` and `ETCD_UNSUPPORTED_ARCH`.
 
 A new member counts only from its first start, and waits if its joining could cost the quorum. If nodes fall silent while `adopt` runs, it stops before it takes their groups.
+
+## Hosts
+
+| State | Its splitter |
+| --- | --- |
+| `running`, `partly-running` | Serves all of its volumes, or some |
+| `silent`, `stopped`, `revoked` | Is not heard, has stopped cleanly, or has no valid certificate |
+| `failed` | Could not start its volumes, or gave them up |
+| `not-protected` | Has volumes that are still starting, or whose protection has ended |
+| `never-heard` | Has never run |
+| `unknown` | Has groups with no leader |
+
+## Alerts
+
+| Alert | What to do |
+| --- | --- |
+| `VarveLagUnknown`, `VarveOneCopy`, `VarveNodeDown` | Start the nodes that are down, or remove those that are gone |
+| `VarveDiskFailed` | Replace the disk, and restart the node |
+| `VarveStoreRefused` | `varve doctor` on that node checks its keys |
+| `VarveNotProtected` | `varve volume list` shows what is left of the first copy |
+| `VarveDamage`, `VarveCollectionFailing` | `varve check` names the spoiled points, and `varve gc` says why it fails |
+| `VarveDrillFailed`, `VarveDrillOverdue` | Run that `varve drill` by hand, and see that its service runs |
+| `VarveCertificateExpiring` | [Renew it](../../docs/security.md#renewing-and-revoking), or revoke it if its holder is gone |
+
+## Changing the members
+
+- There are at most five members, and a sixth during a move. A removal is refused if it would leave no majority, or take a running member from three.
+- If a member stays `leaving`, run the removal again. Keep its machine until then, since etcd may need it after a power cut.
+- Running nodes follow the change. One that was off while every member moved, or has lost its disk since, needs `etcd.endpoints` from `cluster.toml`.
+
+## Losing etcd
+
+A group that the bucket never heard of comes back as `found-ID`, with the default policy. Create it again under its own name, and restore what you need from that one.

@@ -12,6 +12,8 @@ Rare cases and exact rules that [the manual's page](../../docs/recover.md) leave
 - `--unproven` with `latest` or `-15m` exits with 2. It needs no `give-up`, and works from the store alone. Retention keeps unproven moments as any others.
 - If a silent host's volumes are retired, moved or protected anew, or the bucket is adopted, `group show` lists its unproven moments among the gaps until you give it up.
 
+`--or-earlier` applies where the command would exit with 4 or 5. The JSON has `earlier` or `unproven` as true when that option was used for the result.
+
 ## Commands
 
 - A rollback refuses a `latest` that is not the present, unless you add `--or-earlier`.
@@ -22,3 +24,15 @@ Rare cases and exact rules that [the manual's page](../../docs/recover.md) leave
 - The rules for another disk apply once a volume's first copy has ended.
 - `serve` reads ahead of sequential reads. With `--writable` it fetches the whole moment once reads have waited 64 times, and once for each 256 MiB of data.
 - A drill by hand keeps the schedule. Nodes run nobody's commands, which is why a drill runs where you start it.
+
+A node's restart empties its `node.upload_cache`. Give that cache all the disk that you can spare, since from the store most data comes in frames of about a megabyte.
+
+In a restore of many groups, one may have a point of its own, as in `varve restore shop mail@before-upgrade --at -15m`.
+
+The default `--cache` is 1 GiB, or 2 GiB for `restore`, and at most a quarter of the machine's or container's memory. A database's pages are stored as differences from older ones, so more may be needed.
+
+For a service that was set up by hand, put the printed command's options in `OPTIONS` and its volumes in `VOLUMES`.
+
+`bisect` tries only exact moments, unless you add `--unproven`. `--files` needs `nbdfuse`.
+
+A last drill with `--every 0s` ends the schedule. A drill with `--from-store` fails if the kit's bucket lacks what the cluster has shipped. Without a cluster, its result is not recorded.

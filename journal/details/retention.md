@@ -10,6 +10,10 @@ Bookmarks need etcd but not the store, and reach the store a few seconds later, 
 
 `bookmark create` exits with 4 if the present needs the word of a host that stays silent for 12 s. It warns while a comparison has yet to prove its moment. A deleted name can be used again once its deletion has reached the store; `bookmark create` waits for that.
 
+A group has at most 4,096 bookmarks, and expired and scheduled ones make room for new ones: last the frozen ones that a tier keeps, of the finest tier first.
+
+The delay of expiry after a clock's jump, or a time in which the cluster was off, ends after one to two times the group's longest retention.
+
 ## Collection
 
 It runs ten times within the shortest `--keep-all`. The emptiest packs are compacted first. That work waits while lag is over 20 s for want of the uplink; deleting does not.
@@ -19,6 +23,11 @@ New writes are not deduplicated against a pack that has been rewritten, until [r
 A write is read and verified in pieces of up to 256 KiB, so a piece stays until all of it has been overwritten.
 
 `group delete` needs one of the group's nodes, which ends its writes, unless all have been removed. It succeeds once the bucket shows the deletion. If the store takes no uploads, it deletes the group and then fails. Until the next collection, `--from-store` and `adopt` then still find the group. Its name is free only once the bucket shows the deletion, which `group create` sees to.
+
+A retained point also keeps parts of expired versions, since a database's pages are stored as differences from earlier ones. [`varve plan`](../../docs/sizing.md) allows for that.
+A collection's [cost](../../docs/performance.md#collection) follows what has changed since the last one, except that the first after an adoption reads all history.
+
+Packs that are partly needed are compacted. Nodes do that in the background, with a quarter of their cores and the uplink's spare capacity.
 
 ## Damage
 
@@ -44,8 +53,27 @@ The spoiled times in `group show` run from the first point that needs the object
 
 A group whose catalogues are all missing is damage too: `check --from-store` names it, and restoring it fails with 6. A lost list of groups is made up for by listing the bucket.
 
+An object that is still in a node's `upload_cache` is stored again, and no point is spoiled.
+
+`varve adopt` fails with 6 if a group's newest catalogue may be lost. Put it back, or add `--accept-loss GROUP`. A group with no catalogue left then counts as deleted.
+
 ## Whose bucket
 
 `wait --shipped` never succeeds for a write that the adopter does not have. A second cluster that is merely pointed at the bucket ships and collects nothing either, also if the label is lost.
 
 A node that has just started compares each group with the bucket before it answers for it. So if the store is down at that time, a restore fails with 3.
+
+## Calendar tiers
+
+| When | Then |
+| --- | --- |
+| The period ends in a gap, or in doubt | It keeps the last exact point before that. One that has no point keeps none |
+| Its point is damaged | A whole one is kept too: the last before the damage if that is known in time, or else the first after it |
+| The tier is kept for `7y` or `3mo` | A point stays until that many years or months of the calendar have passed since its period ended |
+| You add the tier | It keeps the last of what each past period still has |
+| You change the zone, or a node has other rules for it | That applies from the last thinning on. Periods that have ended keep their points |
+| The group's leader lacks the zone | Nothing of that group is thinned, and `varve gc` and `status` say why. Install `tzdata`, and restart the node |
+
+A node reads its zones once, so restart it after an update of `tzdata` that changes yours. Debian's rules reach to 2037.
+
+A zone's changes of the clocks are followed.

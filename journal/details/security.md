@@ -17,3 +17,11 @@ Revoking a name also shuts out its configs that are missing from the list. The n
 A person's open connections also close when their certificate expires.
 
 A host that fills a disk may pin that point meanwhile.
+
+| If | Then |
+| --- | --- |
+| You renew a node's config while the cluster is down | It is checked against the bucket, or needs `--trust-again` if the store is down too. Run such renewals on one machine |
+| You revoke a node, and `kernel.yama.ptrace_scope` is above 1 | etcd's members cannot close its open connections, and log that. Restart them |
+| `status` says `revocations-unread` | etcd was recovered, and the store does not give the revocations. Until it does, people are shut out. The cluster file works, and so does a config that you renew with it |
+
+The warnings of an expiry last until the renewed certificate is in use. etcd's members and `web.certificate` are not in `credentials list`. `varve status` and the webhook warn too, of all but people's and idle hosts'.

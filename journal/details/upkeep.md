@@ -12,6 +12,10 @@
 
 Packs of earlier releases are downloaded. Thinning then downloads each frame that it needs once for each group.
 
+The copy leaves out the last byte, so the store must really read the data. The scrub still downloads one pack in 32.
+
+Where the store cannot verify packs, they are downloaded. The scrub then keeps to 5% of `store.uplink`, or 60% if downloads are free, so a pass may take over a month. Thinning can fill the link, and keeps more history while it is behind.
+
 ## The upkeep node
 
 It compacts packs, follows the copies of deltas, reads points back for thinning, and scrubs. It never leads, votes or counts as a clock. It only answers the nodes, so it is fenced when they are. It reads the revocations from the bucket before it opens its port, and every 2 s after that.
@@ -21,3 +25,11 @@ If the upkeep node is dead, slow, of another protocol, reads another bucket, or 
 ## Lifecycle rules
 
 `doctor` and `status` read Amazon's and Google's form, and also name a rule whose action they do not know. `status` says how many damaged objects are only archived.
+
+Without `s3:GetLifecycleConfiguration`, the keys see only a rule that expires the latest upload. Objects that are archived already count as damage.
+
+## Prices
+
+At the defaults and 30 days of retention, a pack is compacted once only a fifth of it is needed. Longer retention and cheaper downloads raise that share, up to three quarters.
+
+`varve gc` ignores prices, and compacts every pack of which [enough is dead](../../docs/design/collection.md#hollowing).
