@@ -18,7 +18,7 @@ opposite: a dead host costs no moment. And a cluster cannot tell a dead host fro
 | Know a splitter by its process | After a crash, a volume that is left out would count as another splitter's, and hold the group's moments. [Built after all](#what-a-tester-found) |
 | A new policy, `--allow-bypass`, for groups across hosts | It would be `--on-overload gap` with an endless `--max-stall`. That option takes 24 h already, so the manual names it instead |
 | All hosts of a group bypass together, with a code that the operator carries from one to the next | It keeps both promises for groups across hosts, with no consent beforehand. Not built: it needs a durable promise on each host, and a way to take that back |
-| **The log records the right to bypass, and honours it for free only while one splitter has every volume** | Built. [The rules](../docs/design/bypass.md) |
+| **The log records the right to bypass, and honours it for free only while one splitter has every volume** | Built. [The rules](../docs/design/splitter.md#bypass) |
 
 A held volume is a volume with a `vouched_until`. So refusals, `give-up`, withheld moments, status and shipping needed no change.
 

@@ -18,7 +18,7 @@ A slow node looks dead, and replacing it costs CPU. Each of these turned delay i
 | Fixed limits called live peers dead and their copies late | The limits stretch while three peers in four are slow |
 | A host that was itself short of CPU blamed its leaders, and any node then took over | A timeout that is noticed late does not count |
 
-[The design](../docs/design/overload.md) has the rules.
+[The design](../docs/design/log.md#under-overload) has the rules.
 
 ## What each change gains by itself
 

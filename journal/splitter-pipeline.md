@@ -11,7 +11,7 @@ The splitter's loop did nearly everything: it read requests, wrote those of up t
 
 ## What was built
 
-[The thread that finishes a request sends its reply](../docs/design/nbd.md). The alternative was a loop for each volume. That was measured earlier, as a splitter for
+[The thread that finishes a request sends its reply](../docs/design/splitter.md#the-nbd-server). The alternative was a loop for each volume. That was measured earlier, as a splitter for
 each volume, and [gave little](write-path.md); it would also share no connections, and leave a stalled disk holding its own loop's heartbeats.
 
 On 32 cores, 8 KiB reads went from about 950 MB/s, level with nbdkit, to [about 2,150](figures/write-path.md#reads-through-the-splitter). Reads of 256 KiB gained little, and cost

@@ -4,7 +4,7 @@ Rare cases and exact rules that [the manual's page](../../docs/deploy.md) leaves
 
 ## Machines
 
-With many dozens of nodes, give etcd machines of its own, with `--etcd`. The keys of a second site need [the same rights](../../docs/design/clients.md) as those of the first.
+With many dozens of nodes, give etcd machines of its own, with `--etcd`. The keys of a second site need [the same rights](../../docs/design/shipping.md#the-store) as those of the first.
 
 A group's copies go to different failure domains. etcd's members are spread over them too, and there are only three if five would put a majority in one. A warning says if one still holds half of them: that takes three failure domains to avoid.
 

@@ -1,6 +1,6 @@
 # Rare cases of bypass
 
-The full rules behind [the design page](../../docs/design/bypass.md), as they stand in release 0.6.0. That page defines the words.
+The full rules behind [the design page](../../docs/design/splitter.md#bypass), as they stand in release 0.6.0. That page defines the words.
 
 A splitter is known by its host's name and a random id that each process draws, so a copy of its state directory is another splitter. So is a restart, until it has attached every volume. But one that knows that its predecessor had no order says so, which ends the right of all that one's volumes. While one splitter has every volume of a group, its silence stops the whole log,
 whose end is then a state that the group once had. So that silence costs no saved write.
@@ -24,3 +24,11 @@ which costs one round trip after a stall. A splitter up to 0.5.0 did not wait, s
 
 The time of a bypass is the log's last time that the host heard, plus what its steady clock has counted since.
 A splitter that finds its last acknowledged write in the log says so in its report. That ends the doubt of a recovery, so the gap begins with the bypass.
+
+## The right to bypass
+
+A volume has the right from after a vouch that claims it is saved, until before one that gives it up is sent. It asks at each attachment. A clean stop, a move or a retirement gives the right up.
+
+Once another writer can go on, the log *holds* each volume that has the right: later moments wait for its vouch, as in a `gap` group (`vouched_until`).
+
+`models/bypass.pml` checks the table's rules except the mark, each with a planted bug. [Another page](../bypass.md) has the other designs.

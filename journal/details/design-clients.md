@@ -1,8 +1,27 @@
 # The clients: thresholds and rare cases
 
-These go with [the design page](../../docs/design/clients.md), which explains the rest.
+These go with [the design page](../../docs/design/shipping.md#the-store), which explains the rest.
 
 ## The store
+
+Both clients run on one HTTP client (`src/clients/net/http.h`): libcurl on a thread of its own, so that TLS and copying never delay a host's write. It follows no redirects, and ignores proxy variables; `store.proxy` sets a proxy.
+
+The bucket is in the path or, with `store.virtual_host`, in the host's name. Requests carry Signature Version 4, which covers the payload.
+
+A call that fails is retried for 20 s, after random pauses of up to 1 s (`retry.h`). All calls share one budget of retries: 20 a second, plus one for each success.
+Once `restore`, `diff`, `drill`, `rollback` or `check --from-store` has had an answer, it waits longer, and gives up only after an hour with no answer at all.
+
+| The store | The client |
+| --- | --- |
+| Answers 5xx, 408, 409, 429, or a 400 that is not known to be final | Retries |
+| Puts an error in a 200, cuts a body short, sends the wrong range, or moves no byte for 10 s | Retries |
+| Is behind a proxy that answers in its place | Retries. An upload counts only with an empty answer that has an ETag |
+| Ends an upload after more than 10 s | For an hour, keeps no more under way than the link carries in a third of that time, and sends larger objects in parts of 5 MiB (`upload_window.h`) |
+| Denies a request | Tries a read three more times, if the keys have worked. From then on every request of that kind counts as a retry, until one succeeds (`refusals.h`) |
+| Refuses our clock | Signs by the store's clock from then on |
+| Lacks `DeleteObjects` or `ListObjectsV2`, asks for `Content-MD5`, or refuses `Expect: 100-continue` | Adapts from then on |
+| Denies, has archived or keeps failing one object, while it sends others | Reports that object as damaged (`s3_reading.cc`). Nothing is deleted for it. If the store says that it is busy, readers first wait as in an outage |
+| Keeps versions, so that a delete only hides | Deletes the key's versions too, or warns if it may not. With [Object Lock](../../docs/design/locks.md) that is left to a later pass |
 
 | The store | The client |
 | --- | --- |
@@ -35,3 +54,7 @@ another upload has begun. An upload of 256 KiB or more waits for the store's go-
 - Reads that wait behind one under way go as one request, after 20 ms at the most. So do small commits, unless one changes a key of another.
   Each still succeeds or fails by its own expectations, so commits of different keys may have the same revision.
 - At most 16 reads and 16 commits are in flight, and no call takes more than 4 s.
+
+The client uses the v3 JSON gateway of etcd 3.4.23 or later, over mutual TLS. No call takes more than 4 s.
+
+Past its quota, etcd refuses every change until it is compacted and defragmented and its alarm is cleared. Each node looks for that alarm once a minute, and does all three.

@@ -12,6 +12,8 @@ These go with [the design page](../../docs/design/collection.md), which explains
 Moments expire all the time, and making a sheet again for each would cost too much. So the older its spans are, the longer an outdated sheet is left: a 32nd of the time for which
 they had been past `--keep-all` when it was made. For example, if that was 32 days, it is left for a day. It thus keeps about 3% too much at worst. A pin may be older than a sheet, and retain more. It then gets sheets of its own, which go when it does. A part of the ledger that is lost, damaged or not there yet is worked out again.
 
+The sweep first saves the ledger's new sheets, and makes sure that no earlier collection can save its own, so that no sheet names a deleted pack.
+
 ## Choosing candidates
 
 A pack is *sparse* if at most three quarters of it are marked, or if it is worth hollowing again. The candidates are:
@@ -25,6 +27,10 @@ Deleted groups get an empty catalogue in step 1.
 
 Step 6 condemns the dead candidates, those to be [hollowed](../../docs/design/collection.md#hollowing), and the orphans: every id that a node has taken for an object, and that is neither marked nor in the table.
 The list is in etcd, at a bit or less for each object, and nodes read only its changes. What is condemned stays so.
+
+Step 1 is an ordinary commit, which fails if the policy was changed or a bookmark was pinned meanwhile. If a node does not answer in step 2, its uncommitted objects are condemned, and it has to store those writes again. Step 3 reads the ledger, the catalogues, and then the pins. Step 8 also confirms that etcd is current.
+
+Each change of the condemned list raises its *generation*, and a commit fails unless it was checked against the present one.
 
 ## Turns and listings
 
@@ -61,8 +67,10 @@ A routine collection also asks [whether it pays](../../docs/upkeep.md#prices) (`
 An [upkeep node](../../docs/upkeep.md#a-node-beside-the-bucket) takes over the download and the upload, and the job's node keeps every step in etcd, and the deletion.
 
 Since what is needed only shrinks, a job to hollow a pack stays right however long it waits. Each node has a queue of them, deadest first,
-and works through it between collections, on one thread for each four cores. It [yields the uplink](../../docs/design/link.md#uploads) to a node that falls behind. The queue is in
+and works through it between collections, on one thread for each four cores. It [yields the uplink](../../docs/design/shipping.md#sharing-the-link) to a node that falls behind. The queue is in
 memory: the next collection hands a dead node's share out again. When etcd forgets the versions of deleted packs, all earlier jobs become void, so that is put off while any wait.
+
+Compaction leaves as many objects as before. Packs of which the present needs only a remnant are merged by [refresh](../../docs/design/history.md#refresh).
 
 ## The bases of deltas
 
@@ -70,6 +78,16 @@ A pack's directory says only which whole frames it copies from. A database's pag
 in a candidate, the nodes fetch the frame that copies from it, and mark only the bytes that are copied. A node takes one writer's packs at a time, newest first, or up to eight writers that have few. Copies lead to older packs, mostly
 the same writer's, so most frames are fetched only once. Step 7 does the same for what was committed meanwhile. Automatic collections do this, and look
 inside sparse packs, only often enough to use 5% of the downlink, or 60% if downloads are free. With an upkeep node they always do.
+
+Three rules keep a chain of dead bases short:
+
+| Rule | So |
+| --- | --- |
+| A byte is at most [two other packs](../../docs/design/reduction.md#what-a-read-costs) from its literal | A retained byte keeps dead bytes in at most two other packs |
+| A compacted pack stays condemned | New deltas do not depend on thinned history, and each chain starts again within about `--keep-all` |
+| Refresh stores an old delta whole, once little else needs its bases | Data that is never rewritten does not keep old packs for ever |
+
+A delta that only a retained point shows is never made again, so its dead bases stay until that point expires.
 
 ## Memory
 
@@ -105,6 +123,12 @@ to a pack that does not exist. Reading those fails, and they are healed like any
 The moment just before that checkpoint is its *fallback* (`stored/timeline/fallbacks.cc`). It has the same bytes in those ranges, so readers and checks follow them there, and every point is whole once the object is back.
 Thinning retains the fallback for as long as a retained moment shows such a range. There is none while the span's newest segment is lost too, so the checkpoint then waits for another commit.
 
+| Lost | Cure | Code |
+| --- | --- | --- |
+| A catalogue, the roster, the label or a stamp | It is written again from etcd | `node/catalogue/ownership.cc` |
+| An object that a node has among its recent uploads | It is put back, unless the pack has been compacted since | `heal.cc` |
+| Any other pack | Splitters copy the ranges that the present needs from it | `heal.cc` |
+
 ## Checkpoints without a fallback
 
 Earlier releases also made checkpoints without a fallback. So before a collection first thins a group, and again after `adopt`, it searches the timeline and *links* each to the span before it (`node/collect/old_checkpoints.cc`).
@@ -127,6 +151,11 @@ No listing shows rot. But a moment can be whole after a spoiled point only if it
 for its plan, and reads back what the moments that would go have overwritten of the point before them. The leader then drops no more than that plan. If the reading fails, the damage is put on record, with
 the first of those moments that can be read. That *stand-in* stays for as long as the record, and is listed as restorable unless a check finds that it may need a damaged pack. Pieces are not downloaded if the store [finds their packs intact](../../docs/upkeep.md#the-stores-own-checksums), and all their bases (`node/collect/sound_packs.cc`). Otherwise a look downloads and opens their frames and those of their bases, each once (`sound_frames.cc`). It rebuilds only the pieces that may lead to one that fails. No moment goes unread: after a 24th of the time between two thinnings, or a minute if that is more, a routine look begins no further period, and those stay whole until the next.
 
+The last point of a calendar's period is treated as the first of the next. Where those periods end is in the catalogue: each thinning adds the zone's offsets up to its own time, and none changes earlier ones. So no node's `tzdata` can move a point that is kept.
+
+The nodes share these *last looks* by group (`looks.h`). Where the store can verify a pack itself, nothing is downloaded, and one node has that done for all the groups that need the pack (`looker.h`).
+A verdict serves only its own collection. A look verifies most of a group's working set however few moments go, so routine collections thin a group with tiers only once in a third of its `--keep-all`, and at least daily (`pace.h`).
+
 ## Starting over
 
 If the bucket has been emptied, the same cluster can begin again with `adopt`, in a new [era](../../docs/design/shipping.md#when-another-cluster-adopts-the-bucket) (`node/collect/start_over.cc`). It first retires every writer, so that no commit can
@@ -138,5 +167,11 @@ Starting over must never discard history that is still there. So it first asks t
 older than its group's last commit, or if one is there while a later one is missing. Other young ones prove nothing, since a cluster goes on committing to an emptied bucket until it notices.
 
 ## Adoption
+
+When a new cluster adopts the bucket, the old one may be in the middle of a collection. The new cluster writes its label, and only then reads the catalogues. The old collector
+publishes its catalogues, checks the label, and only then deletes. So it deletes nothing that the adopted catalogues need.
+
+It may still delete or compact other packs, so new writes must not refer to those. The new cluster therefore condemns every old object, except the packs that the catalogues
+name and that are not being compacted (`adoption.h`). It can tell those, since a collector leaves a note in the bucket before it compacts a pack.
 
 An adopter refuses if a catalogue may be missing (`node/collect/inheritance.cc`).

@@ -10,7 +10,19 @@ node's jobs share one bound on memory, and a merge streams.
 
 The newest point, the last proven one and the last at which each splitter was heard always stay, and so do the unsettled moments of the last 30 s.
 
+Eight or more neighbouring layers are merged when none is over a quarter of their total. Closed spans are listed in *pages*, which merge by the same rule, up to 512 spans each.
+
+Opening a moment reads one page, then the span's segments and the layers' roots side by side (`view.h`). Looking up the first range takes one more round
+trip, or two if a layer has over 2 million extents.
+
+Each tier that is not by the calendar, such as the hourly one, keeps the first restorable moment of each period, counted from midnight UTC.
+
+A collection *walks* the retained moments, oldest first, and marks exactly the pieces that they show (`walk.h`). At each one, older data has been marked already, so it merges only the layers that were written since the one before.
+
 ## Reading
+
+A reader that goes through the cluster holds a pin, which keeps the moment and its objects. If the tail is shipped and freed meanwhile, or an object is collected, the reader loads the newest catalogue and opens the moment again.
+If it then ends at another position, some of its writes were lost with the journals, and the read fails.
 
 | Situation | What the reader does |
 | --- | --- |
@@ -73,6 +85,11 @@ left out of it. A full restore keeps the writes themselves in scratch as it list
 | More | The ranges of the layers that are newer than the older moment |
 | More, and a merge has made even the bottom layer newer | Everything |
 
+For a rollback, a node sends the host the older side's bytes, and the host writes those that differ from its primary.
+
+`diff` fetches each side in the order of its packs, so the two versions of a sector arrive at different times. It keeps one 64-bit
+sum for each sector, with random keys, which one side adds to and the other subtracts from (`sector_sums.h`). A sector that differs is missed with a chance under 2⁻³².
+
 ## Refresh
 
 | Refresh | When |
@@ -82,3 +99,11 @@ left out of it. A full restore keeps the writes themselves in scratch as it list
 | Begins | If a restore would fetch over 256 MiB. Or, at any size, if remnants and cold deltas together keep 16 packs |
 | Also takes | *Remnants*, so that those packs can be deleted in time. A remnant is a pack that is hollowed to an eighth or less, and of whose content the present needs at most a 32nd |
 | | *Cold deltas*, which keep other packs as their bases. Those are the live bytes of a frame in a hollowed pack, if the present names nothing in over three quarters of the packs that it copies from. They must come to at most 256 KiB for each pack that the frame copies from |
+
+It skips frames that are likely to be the bases of live data, since a restore fetches those anyway.
+
+| Refresh | When |
+| --- | --- |
+| Stops | A restore would fetch 2.5 times the compressed size of the live data, or every frame that is left is over a sixth live |
+| Waits | The uplink is full, or refresh has spent its allowance: a twelfth of the node's uploads, or of what reduction has saved if that is less |
+| | The group's copies within its longest retention are a twelfth of what it takes in the store. Retained points keep the originals that long |

@@ -10,7 +10,7 @@ delete a locked version, or change when it was written. Each pass checks that a 
 ## A pass
 
 1. Between two collections, it marks what the catalogues and the pins need, as a collection does. What a hold keeps counts as needed.
-2. It lists every version of Varve's keys, and treats each key by the design page's table.
+2. It lists every version of Varve's keys, and treats each key by the table below.
 
 A listing may leave keys out: MinIO hides `packs/*` while there is an object `packs`. So a pass looks up each needed object that was not listed, takes any markers off it, and locks what it finds. It then fails, unless that object is under 30 s old, or is absent and known to be lost or condemned.
 
@@ -23,6 +23,15 @@ begins a day late and takes a day, the pack still has 6 days left.
 
 A [mirror](../../docs/mirror.md) makes the same passes over its own bucket (`src/node/mirror/locks.cc`). Its last audit says what is needed, and its note holds the time of the last whole pass.
 
+| The key | Its versions |
+| --- | --- |
+| Is visible | All are renewed when due, since the newest may be a thief's, with Varve's own under it |
+| Is hidden, and needed | The same |
+| Is hidden, and garbage | They are deleted once their locks have ended, and then the markers |
+| Is hidden, and the marking failed or met [damage](../../docs/design/collection.md#damage) that no hold covers yet | They are treated as needed, which costs only space |
+
+A lock's date comes from the same clock that signs the request, and the store refuses a signature that is 15 minutes off. So a wrong clock cannot lock anything for years.
+
 ## Reading the past
 
 `PastStore` gives, for each key, the newest version that is no later than the time. Where several are, it takes one that authenticates. If a thief has taken a marker off, some garbage shows again,
@@ -33,7 +42,20 @@ Where the kit has a signing key, a version counts only if it is [signed](../../d
 A marker cannot be authenticated, so `PastBucket` does not take its word. A reader that asks for a hidden key gets the version under the marker, if that authenticates. The exceptions are what an adoption of the past may have given up:
 labels and catalogues that are older than the last owner's label, and a hollowed pack of which there is a fuller version.
 
+For the same reason, a reader with the kit looks for a hidden successor of the catalogue that seems the newest. If the last owner wrote one, `latest` is refused.
+
 ## Adopting the past
+
+`adopt --as-of` checks the catalogues in that view, writes its label, and then puts each key back (`put_back.h`):
+
+| At that time the key | Is put back by |
+| --- | --- |
+| Had a version, and has only markers above it | Deleting the markers |
+| Had a version, and has been written over | Copying that version, inside the store |
+| Was hidden, but the check needed it | The same |
+| Had none, or none that is signed | Hiding it. It may hold a pack that was [compacted](../../docs/design/collection.md#hollowing) later, and so lacks bytes that were needed then |
+
+A list of revocations is never hidden.
 
 `adopt --as-of` first writes a small object, and goes on only if the store gives that a version id.
 

@@ -8,6 +8,8 @@ Each record carries a *hash* of itself and of the hash before it. So a position 
 The hash is in a copy's answers, in each closed span, in etcd's note and in the catalogue. Records of releases up to 0.3.0 have none, and are compared by position alone.
 A holder that cannot read a span's last record cannot show that it has the right log. Its records still count if their hashes lead to that record through the other copies (`read_span.cc`).
 
+If someone asks an idle log for a recent point, the leader appends a *tick*, a record with only a time.
+
 ## Committing
 
 A host that goes back to a snapshot with its memory gives other records those numbers. So a volume's records have a chain of hashes of their own, and **a number counts only with its hash** (`write_chain.h`).
@@ -16,7 +18,16 @@ The leader appends no record that follows others than the volume's. A splitter t
 A record cannot be taken back, so large writes of several logs could each fill a journal that another needs. A leader therefore gets room on every copy before it takes a write of over 2 MiB,
 unless that is under 1/4,096 of a journal. Of smaller writes, a node's logs together keep at most a quarter of its journal uncommitted.
 
+A failover copies the uncommitted records while writes wait, so there must be few. A leader takes up to 2 MiB beyond its last commit, or 128 KiB after 60 ms without one.
+
 ## Epochs and spans
+
+One copy is enough for a seal, and the others get 200 ms to answer too.
+
+Two nodes may try to open an epoch at once. An epoch's number has a random tag, so each prepares its own, and step 4 picks one. The new leader then replaces the lost copies
+of unshipped spans, newest first, resting half of the time so that hosts' writes come first.
+
+An old disk knows nothing of a seal. So a node takes appends only for epochs that its present process opened, and every restart seals them all.
 
 A try that fails leaves its snapshot behind. A copy that has three of them calls them off in the placement, and then drops them.
 
@@ -125,7 +136,11 @@ A command that neither a leader nor etcd has answered warns that another program
 A node may return with a disk from before a splitter attached. A leader that recovered from that disk would not know that this splitter has to vouch. So etcd also lists each
 attachment, until it is shipped. It need not where the volume is still attached, or was stopped for a successor: a recovery doubts those anyway.
 
+Each catalogue has what the log has found since, even if that record waits behind a backlog (`node/ship/later_verdicts.h`).
+
 ## When every copy is lost
+
+A record that one disk cannot read is repaired from another copy.
 
 When every copy of an unshipped record is gone or damaged, the leader opens an epoch whose snapshot records a gap from
 the record before, and every volume of the group is copied again. It first releases what the committed catalogue has, so the gap takes nothing that was shipped (`last_commit.h`). The writes behind the hole become [strays](../../docs/design/strays.md). After any recovery from disks, after an adoption, and in a group that takes the name of a deleted one, positions jump to
@@ -144,3 +159,53 @@ groups want 10, 80 and 200, the limit is 45, and the first never waits. A leader
 Once the leader's journal is 60% full, that floor is lower if over four groups would otherwise use up the room below 94.5% within 25 s. They then share that rate, so a small write seldom waits long.
 A `gap` group is not slowed: it runs freely until it stalls. Writes that wait for their turn are dropped when their host asks about the volume, as a
 starting splitter does. Only a live splitter sends them again, so a dead one does not seem to write on.
+
+| The journal is full to | What happens |
+| --- | --- |
+| Over 40% | Segments that a few unshipped records hold are freed, by writing those records again |
+| Over 50% | First copies and resyncs are held to 1 MB/s |
+| Over 60% | A group stops if it holds a quarter of the journal, and has shipped nothing for 20 s while others have. A `gap` group does from 80% |
+| 60 to 82% | The accepted rate falls from unlimited to the rate at which the journal is freed |
+| 82 to 92% | It falls on to nothing. From 86% the node replaces no lost copies |
+| Over 90% | `gap` groups that write over 1 MB/s stall, until the journal is under 80% full |
+| Over 92% | The floor falls towards nothing. If nothing is freed for 10 s, groups that wrote over 1 MB/s stop |
+| Over 94.5% | All hosts' writes stop |
+| Over 97% | All other appends stop. The rest is kept for opening epochs, so that a full cluster can still fail over and ship |
+
+## Under overload
+
+What a node or a host spends on recovery has a bound that does not grow with its groups, and it spends less when answers come slowly.
+
+### Changes of epoch
+
+A node begins a change only if it has a free slot of the right kind (`node/log/change_slots.h`). Otherwise the group waits, and is looked at afresh when its turn comes. If its leader answers again by then, nothing is done.
+
+| Kind | For | Slots |
+| --- | --- | --- |
+| Urgent | A log that can commit nothing, or has a stuck copy | 16 |
+| Retry | The same, after three failed tries, so that it holds up no first try | 8 |
+| Hearsay | A host cannot reach the leader, or a halted leader has lost etcd | 8 |
+| Optional | Drains, more copies or zones, a sluggish copy, a node that lacks etcd or the store | 4 |
+
+The last two kinds wait while half of the urgent slots are taken. A change that another node or an operator asks for takes no slot.
+
+Stuck changes must not block the rest. So while all slots of a kind are held, one more is given every 250 ms. An urgent change also stops counting once it has taken four times as long as one that succeeded, and 100 ms more.
+
+While groups wait for an urgent slot, a log that has just recovered ships nothing for up to 5 s, and so leaves etcd to them.
+
+### Peers
+
+A node asks each peer one question at a time. The answer serves the pings, the choice of new copies, and every call that waits for that peer. It costs the same with any number of groups, since their rates are added up at most every 250 ms.
+
+When three peers in four take over 50 ms to answer, the cluster or this node is overloaded. [The timers](../../docs/design/log.md#noticing-a-failure) then grow in proportion, up to eight times.
+A node that hangs just then is noticed later. One that refuses connections, or whose machine is gone, is noticed as soon as ever.
+
+A node looks at all its logs every 20 to 100 ms, by their number, and at once when a peer is found down. A changed placement costs work for that group alone.
+
+### Hosts and other clients
+
+A client that looks for a leader asks the copies that it knows, and other nodes only after 100 ms. With more than four searches under way, each pauses longer in proportion, up to about 2 s.
+
+If a host notices a timeout over 100 ms late, the host itself was not running, so it does not complain of the leader.
+
+`bench.losses` measures how long writes wait, and [the journal](../failover-storm.md) has what each rule gains.

@@ -51,9 +51,15 @@ Otherwise nothing can mix, and a volume is awaited only until a splitter of it i
 
 ## The order of a write
 
+A write to a pending range goes to the log, is noted as begun in the map, goes to the disk, and leaves the map. The note is then saved, and the write is answered.
+
+The map holds exact ranges, so no write needs the bytes around it. Past two million entries, writes to pending ranges wait for the background work.
+
 A map whose last entry has rotted looks like one that a power cut tore. But it then has more bytes than the note says, and counts as lost. So the note is also saved before a write to a range that has only just been filled or checked.
 
 ## A check
+
+A read of a pending range gets the origin's bytes, and compares the 64 KiB around it with the disk. The background work compares the rest by checksums, the dirty ranges first.
 
 | A range | |
 | --- | --- |
@@ -70,3 +76,20 @@ a volume that the group still has began from it, and the log does not await the 
 
 A node does not release the pin of a fill whose point is now in a gap. The splitter asks every 30 s, and reports the refusal as its trouble.
 While a lapse could still reach back over a fill's point, the node renames the pin `filled-ID`, and the splitter goes on asking. A collection drops such a pin too once no lapse can, and so does the deletion of the clone. `wait --filled` finds its volumes' pins in any group, and judges them in the same way.
+
+## The marks
+
+A mark names its own offset.
+
+There are four places for each doubling of the size, from 140 KiB on: 91 in a tebibyte. The origin's bytes for those places wait in memory, and are written last.
+
+The application may overwrite a mark, but the write that would take the last one first fills the rest of the disk. A disk too small for any is filled before it is served.
+
+A start looks for marks on any disk that is not known as its volume's present one. It takes a marked disk only if all of it equals its `--from`.
+
+## Pins and collection
+
+A clone's history never copies its source's timeline, since no commit may begin to refer to a [condemned pack](../../docs/design/collection.md). Its first copy goes through the shipper like any other.
+
+A group cannot be deleted while it has a pinned `fill-` bookmark. A deletion ends the log, and then commits only if the bookmarks are unchanged. A node that pins commits a tick afterwards.
+So either the deletion sees the pin, or the tick fails and nothing is served. `models/clone.pml` checks that.

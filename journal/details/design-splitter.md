@@ -23,9 +23,20 @@ Only a file's last, partial block is written through the page cache, and any fil
 
 A file is read through the page cache for clients, and directly for copies and comparisons. A device's cache is never used, since the kernel does not keep it right under asynchronous direct writes.
 
+A sequential run lists 4 MiB of intents in advance, and needs no sync within that. Up to four batches run at a time, unless they overlap. The finisher completes each edit of more than one block, and shares the primary's lock.
+
 ## Starting
 
-If the splitter crashed and the log is only in slight doubt, it serves the volume and *rechecks* in the background. It [compares](../../docs/design/comparison.md) the primary
+Another splitter that may still serve the volume counts as dead if it neither answers nor writes for 2 s. A disk whose note is behind the log is refused (`lineage.h`). The note is saved with a new session before the splitter attaches. If a sampled page differs outside the ranges that are followed, the whole volume is dirty.
+
+| In step 3 (`object_to_log`) | What must have happened |
+| --- | --- |
+| The log's last session is not one that the note lists | Another splitter has had the volume, or the log has lost this one's session |
+| The log says that the note once knew of a later write than it does | The state directory went back to a snapshot |
+| The log ends before the last write that the note knows | The cluster lost saved writes |
+| The log is in [strong doubt](../../docs/design/log.md#where-a-log-ends), and the splitter crashed | The cluster may have lost saved writes |
+
+If the splitter crashed and the log is only in slight doubt, it serves the volume and *rechecks* in the background. It [compares](../../docs/design/splitter.md#comparing-a-primary) the primary
 with history, and takes any difference for a lost write. Before it serves, it follows the primary wherever an intent lies beyond the log's end, so no later moment lacks such a write. That is up to 16 MiB, the smallest first, and the rest is left to the comparison. The primary may have the only trace of one:
 
 | Before the recheck has reached some bytes | What happens |
@@ -36,6 +47,8 @@ with history, and takes any difference for a lost write. Before it serves, it fo
 | A gap opens for any reason, so they may be copied | The moments before the gap stay unproven. A lost write that lies wholly in what is copied is not found |
 
 ## Following the primary
+
+The log's state lists each write's range until the splitter reports it as acknowledged, which it does at least every 256 writes or 8 MiB. So a start has a short list, and reads neither the store nor the journals.
 
 The splitter reads those ranges from the primary, and appends them behind a `step` record. The leader waits until all have come, and appends them together, a nanosecond apart.
 So no other volume's write comes between them, and no bookmark. **No moment between a step's first change and its last is a point.** The log's state refuses those as it does a rollback's.
@@ -66,9 +79,28 @@ over a minute after the note, and after the log last heard it, is someone else's
 While it runs, the splitter *looks* at the traces every 100 ms, or less often on a host with over 32 volumes, down to every 2 s. It reads the
 pages again at each checkpoint. About once a second it appends a `checked` record, which tells the log three things:
 
+- The primary was clean at this time. If the host later finds an outside change, its gap begins at most a minute earlier.
+- The state directory durably knows of this write. If the note later knows less, it has gone back to a snapshot.
+- Every write up to this one is durable on the primary.
+
+| What differs at a start | If the log has a later write, or the intents an early one | If it has none |
+| --- | --- | --- |
+| A page | A gap, unless an unacknowledged write is to this page | A gap |
+| The modification time, or the count | A background comparison, since another program may have written too | A gap |
+| Any other trace | A background comparison | A background comparison |
+
+The log pins the moment before a gap that is found at a start for seven days (`divergence.h`).
+
 ## Copying without locks
 
-The same holds for the whole volume. Each second the copier takes the long ranges that live changes have covered, and marks them clean once those changes are saved.
+The application goes on writing while a dirty range is copied, so the copy's old bytes could reach the log after a newer write. The copier therefore tracks the live writes
+that overlap the range, from those that had not reached the primary when it began to read. It leaves their bytes out, since the log has them already. No write waits for a copy.
+
+Holes, and runs of 16 KiB or more of zeros, are sent as small records without data.
+
+A large copy must not fill the journals. Each answer of the leader says how far the log is shipped, and the copier limits its unshipped bytes by the rate of shipping.
+
+Bytes that the log has are left out of the whole volume's copy too. Each second the copier takes the long ranges that live changes have covered, and marks them clean once those changes are saved.
 If the primary then fails such a change, its range is dirty again.
 
 ## Gaps
@@ -88,6 +120,13 @@ A stop whose record arrives over 2 s late is dated when it was sent, by the chec
 Only the note says that a splitter went alone, and a snapshot can take that back. So a splitter proves a silence only if it ran throughout. Its first vouch says
 that it *was away*, and so does one after the log's clock has gained half a second on the host's, as it does when a machine's memory is put back. The log then leaves the silence unproven.
 
+A splitter that goes alone drops its attachment and its unsaved records, and marks the note ahead. A write then waits for the dirty map to be saved only if it sets a new bit on disk.
+
+| The dirty map | One bit covers | Most bits. A larger volume gets coarser ones |
+| --- | --- | --- |
+| In memory | 4 KiB | 4 million, and fewer on a host with over 16 volumes |
+| On disk | 256 KiB | 262,144 |
+
 ## Rollback
 
 1. Each splitter saves a *promise* in its note: it keeps clients away, and obeys the log, if the rollback begins before a
@@ -104,3 +143,96 @@ that it *was away*, and so does one after the log's clock has gained half a seco
 | The log loses it later | Declares it again for its own volume, before it closes the gap, and finishes. If other volumes had a part it does not report, since the log would not wait for them |
 | The log loses the target too, which is then in a gap | Declares it again, but changes nothing more, since the new log may have another record at that position |
 | Its volume has left the group while the primary was half rolled back | Refuses that primary |
+
+Sending an order's id again asks for its progress, so long orders outlast a failover (`src/node/hosts/`).
+
+A splitter with a promise asks the leader every second, so steps 3 and 4 need no command. It drops a promise without a decision only once it has seen a committed record past the deadline.
+
+## Early writes
+
+The intents also list the *hot* ranges: up to 8 MiB that many recent writes went to, and what lies just ahead of a sequential run. A write there waits for no intent, so its commit takes one sync. They are withdrawn within 0.4 s of the last write.
+
+An application commits *steadily* if its last eight flushes each followed a saved write within 0.2 s, the last of them just now.
+
+After any crash, history [follows the primary](#following-the-primary) in every range that is listed as early. If the nodes lost power too, such a write looks just like an acknowledged one that every journal has dropped.
+So the start tells the log to leave the volume's moments unproven, from the log's end until that start.
+
+## Comparing a primary
+
+The node's part is `src/history/digest_pass.cc`.
+
+| The range is | Its checksum comes from | The node downloads |
+| --- | --- | --- |
+| A whole piece | 32 bits from the timeline, and 32 from the pack | About 16 bytes |
+| Whole 4 KiB blocks of a piece that is partly overwritten | The pack's [block sums](../../docs/format/packs.md#block-sums) | 8 bytes for each block of that pack |
+| Any other part of a piece, or in an old pack without sums | Its bytes | Its frame |
+
+`varve verify` reads every stored byte instead, so it also finds what the store has lost. In either kind, a pack that cannot be read counts as damaged history.
+
+The node walks the timeline once, sorts the extents by pack, and visits each pack once. It then sorts the sums back into the volume's order, for the host's disk. So the cost is linear in the size of the volume.
+
+### While the host writes
+
+A pass over a large volume takes hours, and compares with the moment at which it began. So a checksum that differs is only a *candidate*: usually the host has written there since.
+The splitter asks for the candidates again at the present moment, and watches for writes while it reads them. One that still differs, and that no write has touched, is a real difference.
+
+If a write has touched only a part of the range, the splitter takes its own checksums of the rest, and has them compared with history at that very position (`sum_check.h`). No later write can spoil that.
+
+After a failure, the comparison repeats only the span that was under way, of up to 256 GiB.
+
+### What follows a difference
+
+1. The splitter tells the log, which marks as *suspect* all the time since history was last found equal to the primary. Those moments have every saved write, so they restore, with a warning.
+2. It opens a gap at the present, copies those ranges, and closes the gap.
+
+A full copy would also hide a difference, so it marks that time too, unless the disk has just been compared with a point.
+
+| Exception | What happens instead |
+| --- | --- |
+| `varve verify` without `--repair` | Only step 1. The group is `verify-failed` until a comparison that began later is clean |
+| The host stopped together with every copy of its log | The difference may be a saved write that the journals lost, so the gap reaches back to that stop |
+
+## Words and classes
+
+| Word | Meaning |
+| --- | --- |
+| Tally | A small, fresher file beside the note, with the last acknowledged write |
+| Ahead | A flag in the note: the primary may hold writes that never went to the log |
+
+| Class | Its job |
+| --- | --- |
+| `WritePath`, `DurableEditor` | Append a write to the log, make it durable on the primary, and acknowledge it |
+| `Ledger` | Saves the note and the dirty map |
+| `Proof`, `Sentry` | Look for other programs' changes: at a start, and while the splitter runs |
+| `Replica` | Holds those parts, and acts on their verdicts |
+| `Copier` | Sends dirty ranges. In a first copy, everything is dirty |
+| `SessionOpener` | Attaches, and decides whether the log is still this host's |
+| `Protection` | Vouches, goes alone, comes back and detaches |
+| `Volume` | The [NBD export](../../docs/design/splitter.md#the-nbd-server), and resizing |
+
+Requests in progress hold [about 65 MiB](../../docs/design/splitter.md#the-nbd-server). Copies and replies from history hold about 16 MiB each, and the dirty maps 8 MiB for up to 256 volumes.
+
+## Replacing a splitter
+
+The running splitter listens on an abstract Unix socket, its *door*, which is named after the state directory's inode and the random token in its file `door`. Each side checks that the other has its user id.
+
+Under systemd, `systemctl reload` starts the successor. The old splitter tells systemd the successor's process id before it exits.
+
+| Rare case | What happens |
+| --- | --- |
+| A primary does not answer for 15 s in step 2, no quiet moment comes in 30 s, or a write hangs | The replacement is refused |
+| Step 6 takes over 10 s, plus 10 ms for each volume | The successor is killed, since it holds the lock |
+| The running splitter dies after step 5 | The successor serves, as if step 7 had come |
+| A served volume gets another primary | The successor breaks off in step 2, judges that disk as a start would, and begins again |
+| The running splitter is still opening a primary | The successor leaves it alone until that process has ended, for which it waits up to 15 s. Otherwise both could claim it |
+
+## Moving a running guest
+
+- **At each step the guest's chain of images holds all of its data.** Below an overlay, a primary changes only where the overlay hides it, or where the bytes stay the same.
+- **The commands keep no record.** Each reads where every disk is from libvirt and from the splitter's list, and goes on from there. A lock in the state directory keeps two of them apart, and each `virsh` that one has started holds it too.
+- **A volume is *held* while its guest may write elsewhere:** from before it starts until all disks have switched, from before a release's overlays, and while the splitter sees an image over it. The list says so, through restarts. A held volume never tells the log that its copy has ended, so it stays in its first copy, or in a gap.
+- **An overlay is deleted only once the guest has its writes elsewhere.** Its name has a checksum of its primary's path, and those of primaries that the guest no longer has are left.
+
+QEMU locks an image that it only reads, so the splitter cannot lock all of a guest's primary as it does others. It takes one byte that every splitter asks for, and the byte with which QEMU forbids others to write.
+
+The splitter's watch of a guest is in `src/host/service/machine_watch.cc`.

@@ -4,6 +4,10 @@ These go with [the design page](../../docs/design/standby.md), which explains th
 
 ## A step
 
+A standby goes back only if it is told to, or if its moment has fallen into a gap. A disk's *stamp* shows whether anyone else has written it.
+
+A reader of the store cannot pin. If collection removes what a step is reading, the step reads a newer catalogue, or begins again.
+
 | | What happens | After a crash |
 | --- | --- | --- |
 | 3 | It fills the disks that are part of no moment yet. On a device, it first reads what each batch replaces, and afterwards records each page's checksum. It replaces no page that has changed since | It checks that each byte is zero or was the copy's, and fetches what they lack |
@@ -29,6 +33,8 @@ Up to 64 steps run at once, and 8 more that read or write whole disks.
 
 ## Older packs
 
+1. The timeline has 32 bits of each piece's checksum. These are compared with the disk, at the place where the piece was written. So an older disk matches even the pieces that history has since overwritten in part.
+
 | The pack | What is kept |
 | --- | --- |
 | Has upper halves | A piece that matches in both halves. Of any other, each whole block that does |
@@ -51,3 +57,8 @@ and that no new era has begun. It searches only if either fails, after an error,
 
 Each step opens two moments, which reads their span's segments, and new pages are differences from frames of earlier steps. So what is downloaded of packs and timelines goes into a circular file.
 An object that turns out to be missing is dropped from it, and damage empties it.
+
+## Releasing
+
+A standby holds the lock of a group's state folder while it follows the group. Whoever wants the disks first creates the file `released`, which the standby looks for four times a second.
+The standby ends steps 5 to 7 if it is in them, and lets the lock go. The other then takes the lock, finishes any pending step, and creates `handed-over`.

@@ -4,6 +4,8 @@ The full rules behind [the design page](../../docs/design/strays.md), as they st
 
 ## Sweeping a stream
 
+A node skips a stream that a span needs, or that is listed as a silent copy. In the others, the first row that fits decides.
+
 | The record | Becomes |
 | --- | --- |
 | Is no write, zeroing or resize of an application | Dropped |
@@ -22,6 +24,9 @@ A copy of a span may take the place of other writes, if a leader that had gone b
 
 A start over makes a log forget writes of its open epoch. So the node that runs it reads them from the leader and stores them, before it replaces the catalogue (`node/collect/stray_upkeep.h`).
 
+The node uploads up to 8 MiB of strays, confirms that the cluster's own bucket has the object, enters its key in etcd, and only then trims the journal. After a crash, the next sweep arrives at the same key.
+While the store is down, the records stay in the journal. Each copy stores what it can read, and a rescue joins them by time, position and hash.
+
 ## Upkeep
 
 | Who | Does |
@@ -31,3 +36,13 @@ A start over makes a log forget writes of its open epoch. So the node that runs 
 | A pass over [locks](../../docs/design/locks.md) | Renews those of strays. A hidden one is garbage once etcd no longer lists it |
 | A [mirror](../../docs/mirror.md) | Copies the strays that the first bucket lists, once a minute. It keeps them as long as it has their group, even if they are dropped |
 | `check` | Nothing: no point needs them. A rescue verifies what it reads |
+
+## An epoch's end
+
+| Field | Says |
+| --- | --- |
+| `shared` | Up to here, every copy has the log's records. That is the end if every copy was heard, and otherwise what etcd had noted |
+| `last` | The last record that the log took. A copy that has this very record has the log up to it |
+| `resumed`, `time` | The position and the time of the snapshot that opened the next epoch |
+
+A leader trims its copies only up to `shared`, so only the node itself drops the rest. When a log loses a record, every end is moved to before it.

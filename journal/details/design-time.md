@@ -21,12 +21,21 @@ before it labels a write that was sent meanwhile. But a host may have been pause
 
 A late frame looks the same as nodes that are fast. So if a host's first frames to a leader are over 3 ms late, the leader answers with its time, and labels them when the next frame has said when that answer came.
 
+If the cluster's time goes back, labels advance by only a nanosecond each, until the clocks have caught up. Tokens are deleted only while most nodes agree on the time.
+
 ## Confirming
+
+Each copy's answer carries its wall clock, which must lie between the label and the leader's time when the answer comes. If it does not, the leader commits nothing until it has read the other nodes.
+It then commits the record together with the reading that refuses the wrong times. So no verdict depends on the leader's staying alive.
+
+Copies that are paused together confirm each other. So before a moment is served or shipped, the leader also reads every node that answers, and looks at the store's last date.
 
 A copy stores a record at once only if its label fits the copy's own clock: it may be later than the last one that the copy answered by that answer's round trip and 3 ms, but never so late that a pause of over 100 ms could pass. The copy holds a later one in memory, and answers with its clock.
 It stores the record when the leader has confirmed it. A seal leaves out what is only held, and the host sends that again.
 
 ## Readings
+
+A reading also says how far the leader has moved the cluster's time. A group with right clocks has two or three. Beyond 32, the oldest is replaced by its verdict.
 
 A host's frames and answers bound its clock from both sides. If they prove a lead of over 25 ms, the node asks the store. For a lead of under 3 s it asks again and again until the store's second turns, which gives that clock to within a round trip.
 If it shows the same lead, that is noted as a dispute, back to when either last agreed with the nodes. That takes in the terms of earlier leaders whose readings show the same lead of the hosts, or no host. With right clocks no request is made.
@@ -51,10 +60,16 @@ A store that has given no date for a whole search is not waited for until it ans
 A step is noticed only in the next round, so its refusal begins where it would if the clocks had stepped just after the round before. The reading of a step back has that time as its `clock`.
 A reader waits for that round if the leader's own clock has stepped. After a step back the hosts are heard afresh. Without the store's date they have no vote for 10 s, since they may be about to step too.
 
+`-15m` is refused if it would count back across a refused time.
+
+Nodes that differ by 25 to 100 ms refuse a time only if a write lies within twice that difference of it. Otherwise every clock names the same writes.
+
 ## Steps that no leader logged
 
 The clocks may step back while a log has no leader. So each node and host carries the times of the leaders that it has heard on its own monotonic clock, and reports if its own time steps back (`protocol/step_witness.h`).
 A node keeps them in a file too, which holds until its machine reboots. The log keeps where its last eight leaders ended.
+
+A report counts only if the cluster's time has fallen back as well, and a host's counts only for its own groups. If no witness can date the step, it is taken to have come when the last leader ended.
 
 ## Unconfirmed times
 

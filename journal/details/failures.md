@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | A node fails together with etcd's leader | Writes wait for etcd's election too. After a crash that is still under 1 s | Start both |
 | A node's virtual machine goes back to a snapshot with its memory | Nothing, while another copy answers. If that is silent, later moments are refused, and its writes are put back when it returns, after a gap, or kept for [a rescue](../../docs/rescue.md). If every copy goes back, later moments are unproven, and a gap from before the lost writes opens once their splitter is heard | Take a node's snapshots without its memory |
-| The nodes have too little CPU, and a node or a rack is lost meanwhile | Writes wait. [Few logs move at a time](../../docs/design/overload.md), and slow nodes are not taken for dead | Nothing. Recovery ends once there is CPU to spare |
+| The nodes have too little CPU, and a node or a rack is lost meanwhile | Writes wait. [Few logs move at a time](../../docs/design/log.md#under-overload), and slow nodes are not taken for dead | Nothing. Recovery ends once there is CPU to spare |
 | Only one node is alive | Writes wait, or in a `gap` group go on unprotected | Start a second. Meanwhile [`varve bypass`](../../docs/overload.md#bypass) frees a host's writes within 3 s, inside a gap, unless its splitter has restarted |
 | A host loses power as well, when the cluster has lost writes | A gap from the first lost write. Its primary has every acknowledged write | Nothing |
 | Nodes and hosts all stop at once, and one copy is damaged where a group's last record would be | A gap, since nothing shows that the other copy has every write. Each volume is copied again | Replace damaged disks soon |

@@ -15,7 +15,7 @@ A name with several addresses works while one of them does. The next address of 
 
 ## A proxy
 
-A proxy may limit how long an upload takes. After one cut, a node [sends less at once, and in parts](../../docs/design/clients.md#the-store). That works if the limit is over 10 s, and each node's share of the link carries 5 MiB within it.
+A proxy may limit how long an upload takes. After one cut, a node [sends less at once, and in parts](../../docs/design/shipping.md#the-store). That works if the limit is over 10 s, and each node's share of the link carries 5 MiB within it.
 
 A proxy that answers is used, even if it refuses. With `--set store.proxy=URL`, a command uses only that proxy.
 

@@ -32,7 +32,7 @@ Since `7d88c1c` a node that returns gets new links, which is meant to cure the l
 ## Overload
 
 `-m bench.storm` holds 12 nodes in three racks to too few cores for 15 s, kills a node or a rack halfway through, and gives the cores back. It then times how long
-it takes until `status` shows all 2,000 groups as protected, with all their copies. [The design](../../docs/design/overload.md) says how recovery slows down meanwhile.
+it takes until `status` shows all 2,000 groups as protected, with all their copies. [The design](../../docs/design/log.md#under-overload) says how recovery slows down meanwhile.
 
 These are three runs of each at `df567278`, with the defaults, under `taskset` on ten cores: two volumes in a group, 100 hosts, 3 MB/s of small, skewed writes, and all files in memory.
 The nodes have five of the cores, and three in the shortage. The two kinds ran side by side, on separate cores of one machine.
