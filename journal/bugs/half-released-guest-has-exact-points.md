@@ -29,3 +29,5 @@ The watch looks every 5 s, so the first seconds under another program's snapshot
 ## Test
 
 `test_a_guest_that_writes_above_its_volumes_has_no_points`.
+
+A second model reader found that the watch saved its list before it opened the gap, so a full state directory kept the moments exact. The gap now opens first. That has no test.

@@ -1,6 +1,6 @@
 # `varve vm` deletes an overlay that has a guest's writes
 
-**Found by** a model reader, at `97512ea5`. **State:** fixed.
+**Found by** a model reader, at `97512ea5`. **State:** fixed but for one case.
 
 An overlay is the only copy of what its guest has written since. `delete_if_unused()` and `free_overlay_path()` (`src/host/vm/disk_mover.cc:63` to `78`) delete any whose path is not, letter for letter, in a chain of a writable disk of the domain.
 
@@ -27,3 +27,7 @@ Any other overlay of the domain is named in a warning, and that includes what a 
 ## Test
 
 `test_an_overlay_is_deleted_only_once_its_guest_has_its_writes`.
+
+## What is left
+
+A second model reader called the last case above a loss, and we agree: the operator may not know that the overlay was the newer. The sweep cannot tell it from one whose merge ended just before a kill. A mark that is made once the merge is ready, and that the sweep demands, would leave only the kills between the mark and the switch.

@@ -187,7 +187,8 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
     wait_until(lambda: not warnings(), "the warnings to end")
     for name, section, port in (("node2", "tls", 1), ("etcd2", "etcd", 0)):
         pem = tomllib.loads(configs[name].read_text())[section]["certificate"]
-        assert certificate_at(lab, processes[name]["ports"][port]) == ssl.PEM_cert_to_DER_cert(pem)
+        renewed = ssl.PEM_cert_to_DER_cert(pem)
+        wait_until(lambda: certificate_at(lab, processes[name]["ports"][port]) == renewed, "its use")
 
     wait_until(lambda: lab.varve("doctor", expect=None).returncode == 0, "a healthy cluster")
     assert {name: lab.process(name)["pid"] for name in processes} == {

@@ -303,6 +303,7 @@ def test_a_guest_stays_on_a_volume_that_is_being_filled(make_lab, libvirt):
 
     lab.set_store(bandwidth="1MB/s")
     order("add", f"filled/filled-vda={guest.disks[0]}", "--from", "filled@latest", "--fill")
+    guest.host.client("filled/filled-vda").pread(512, 0)  # QEMU reads this as it starts.
     lab.set_store(errors=1)
     libvirt.virsh("start", "filled", "--paused")
     assert "--filled" in guest.vm("release", expect=2).stderr

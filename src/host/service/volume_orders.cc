@@ -292,6 +292,7 @@ Task<VolumeAnswer> carry_out(Station& station, std::set<std::string>& removed, V
 }  // namespace
 
 Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
+  if (volumes.empty()) co_return;
   const auto turn = co_await station.changing.acquire();
   VolumeList list = station.list;
   for (const auto& [name, volume] : volumes) {
@@ -299,10 +300,15 @@ Task<> hold_volumes(Station& station, AddedVolumes volumes, bool is_held) {
       throw Error(ErrorCode::kFailed, "the splitter does not serve {}: see `varve host list`", name);
     list.added.at(name).is_held = is_held;
   }
-  co_await change_list(station, std::move(list));
+  // A state directory that fails must not keep the gap from opening.
+  if (!is_held) co_await change_list(station, list);
+  station.list = list;
   for (const auto& [name, volume] : volumes) {
     if (is_in_service(station, name)) station.volumes->find(name)->protection().hold(is_held);
   }
+  if (!is_held) co_return;
+  station.is_list_unsaved = true;
+  co_await change_list(station, std::move(list));
 }
 
 Task<> take_volume_orders(Station& station) {
