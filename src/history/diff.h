@@ -8,7 +8,7 @@ namespace varve {
 struct DiffOptions {
   // Fetches no data: 8 s against 61 for a volume of 40 GB that was overwritten once. Off, since it also lists
   // what was rewritten with the same bytes. Use it when too much is no harm, as for an incremental copy. See
-  // journal/linear-recovery.md, and docs/performance/recovery.md for the figures.
+  // journal/linear-recovery.md, and journal/figures/recovery.md for the figures.
   bool quick = false;
   // It compares as much at a time as fits, which is about 30 times this. Each such round may fetch a frame
   // again.

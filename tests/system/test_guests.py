@@ -22,7 +22,7 @@ from lab.harness.programs import BIN, MiB, run, wait_until
 
 pytestmark = [
     # These try Varve under a real guest. Off, since each takes minutes. Set it after a change to NBD,
-    # `attach` or replacing. It has no journal entry; docs/performance/failures.md has the results.
+    # `attach` or replacing. It has no journal entry; journal/figures/failures.md has the results.
     pytest.mark.skipif(not os.environ.get("VARVE_GUEST"), reason="set VARVE_GUEST=1 to boot guests"),
     pytest.mark.timeout(3600),
 ]

@@ -45,8 +45,7 @@ NEED_NOT_OPEN = {
     "jobs/running/ID",  # The same record as in jobs/ended.
     "webhook/target",  # It would send the nodes to the captured lab's receiver. scripts/layouts guards both.
     "webhook/progress",
-    "expiries/etcd/ADDRESS",  # These two are hints, which their writers put right within seconds.
-    "expiries/web/NODE",
+    "expiries/web/NODE",  # A hint, which its writer puts right within seconds.
     "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 

@@ -1,4 +1,4 @@
-// What a node of a given size does with the mix of docs/performance/reduction.md.
+// What a node of a given size does with the mix of journal/figures/reduction.md.
 #pragma once
 
 #include <cstdint>

@@ -12,7 +12,7 @@ namespace {
 constexpr double kDay = 86400;
 constexpr double kMonth = std::chrono::duration<double>(kBillingPeriod).count();
 
-// The worst of the loads that were measured. See docs/performance/collection.md.
+// The worst of the loads that were measured. See journal/figures/collection.md.
 constexpr double kGarbage = 1.5;        // What the store holds, against what retained points need.
 constexpr double kRewritten = 1.4;      // For each new byte.
 constexpr double kTimelinesRead = 0.1;  // The same.
