@@ -13,10 +13,10 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Collection | [calendar-retention](calendar-retention.md), [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md), [upkeep](upkeep.md), [scrub-pass](scrub-pass.md), [upkeep-on-every-node](upkeep-on-every-node.md), [thinning-once-a-day](thinning-once-a-day.md) |
 | Reduction | [burst-benchmark](burst-benchmark.md), [ratio-at-speed](ratio-at-speed.md), [small-caches](small-caches.md), [unfolding-speed](unfolding-speed.md), [first-copy](first-copy.md), [shedding-groups](shedding-groups.md), [reduction](reduction.md), [lanes-share-one-cache](lanes-share-one-cache.md), [effort](effort.md), [folds](folds.md), [disk-cache](disk-cache.md), [bases-for-data-larger-than-flash](bases-for-data-larger-than-flash.md), [index](index.md), [strips](strips.md), [text-codec](text-codec.md) |
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md), [restoring-what-differs](restoring-what-differs.md), [waiting-for-the-store](waiting-for-the-store.md), [standby](standby.md), [recovery-plans](recovery-plans.md), [second-runs](second-runs.md), [exact-or-refused](exact-or-refused.md) |
-| Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [nothing-in-the-loops-way](nothing-in-the-loops-way.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [reading-bookmarks](reading-bookmarks.md), [idle-logs](idle-logs.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md) |
+| Speed | [where-the-time-goes](where-the-time-goes.md), [write-path-floor](write-path-floor.md), [nothing-in-the-loops-way](nothing-in-the-loops-way.md), [burst-roofline](burst-roofline.md), [stress-of-0.5.0](stress-of-0.5.0.md), [reading-bookmarks](reading-bookmarks.md), [idle-logs](idle-logs.md), [primary-beside-the-journals](primary-beside-the-journals.md), [commit-roofline](commit-roofline.md), [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [work-for-each-node](work-for-each-node.md), [coroutines](coroutines.md), [past runs in full](figures/README.md) |
 | Operating | [one-package](one-package.md), [rights-by-group](rights-by-group.md), [certificates-ends](certificates-ends.md), [invitations](invitations.md), [three-words](three-words.md), [every-feature](every-feature.md), [groups-file](groups-file.md), [control-plane](control-plane.md), [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
 | Testing | [targets](targets.md), [simulator](simulator.md), [ci](ci.md), [build-time](build-time.md), [the-judge](the-judge.md), [judges](judges.md), [second-checker](second-checker.md), [loosened-tests](loosened-tests.md), [leads](leads.md), [failing-seeds](failing-seeds.md), [added-volumes-etcd-and-signatures](testers/added-volumes-etcd-and-signatures.md), [rights-and-jobs](testers/rights-and-jobs.md) |
-| Rare cases and constants, by page of the manual | [clients](details/clients.md), [design-bypass](details/design-bypass.md), [design-clients](details/design-clients.md), [design-collection](details/design-collection.md), [design-folds](details/design-folds.md), [design-history](details/design-history.md), [design-locks](details/design-locks.md), [design-log](details/design-log.md), [design-nbd](details/design-nbd.md), [design-origins](details/design-origins.md), [design-placement](details/design-placement.md), [design-reduction](details/design-reduction.md), [design-shipping](details/design-shipping.md), [design-splitter](details/design-splitter.md), [design-standby](details/design-standby.md), [design-strays](details/design-strays.md), [design-time](details/design-time.md), [design-upgrade](details/design-upgrade.md), [disaster](details/disaster.md), [failures](details/failures.md), [first-write](details/first-write.md), [hosts-edge-cases](details/hosts-edge-cases.md), [hosts](details/hosts.md), [last-good-moment](details/last-good-moment.md), [mirror](details/mirror.md), [object-lock](details/object-lock.md), [operate](details/operate.md), [overload](details/overload.md), [plans](details/plans.md), [primaries](details/primaries.md), [recover-edge-cases](details/recover-edge-cases.md), [recover](details/recover.md), [rescue](details/rescue.md), [retention](details/retention.md), [security](details/security.md), [standby](details/standby.md), [upgrade](details/upgrade.md), [upkeep](details/upkeep.md), [vms](details/vms.md) |
+| Rare cases and constants, by page of the manual | [clients](details/clients.md), [design-bypass](details/design-bypass.md), [design-clients](details/design-clients.md), [design-collection](details/design-collection.md), [design-folds](details/design-folds.md), [design-history](details/design-history.md), [design-locks](details/design-locks.md), [design-log](details/design-log.md), [design-nbd](details/design-nbd.md), [design-origins](details/design-origins.md), [design-placement](details/design-placement.md), [design-reduction](details/design-reduction.md), [design-shipping](details/design-shipping.md), [design-splitter](details/design-splitter.md), [design-standby](details/design-standby.md), [design-strays](details/design-strays.md), [design-time](details/design-time.md), [design-upgrade](details/design-upgrade.md), [disaster](details/disaster.md), [failures](details/failures.md), [first-write](details/first-write.md), [hosts-edge-cases](details/hosts-edge-cases.md), [hosts](details/hosts.md), [last-good-moment](details/last-good-moment.md), [mirror](details/mirror.md), [object-lock](details/object-lock.md), [operate](details/operate.md), [overload](details/overload.md), [plans](details/plans.md), [primaries](details/primaries.md), [recover-edge-cases](details/recover-edge-cases.md), [recover](details/recover.md), [rescue](details/rescue.md), [retention](details/retention.md), [security](details/security.md), [standby](details/standby.md), [upgrade](details/upgrade.md), [upkeep](details/upkeep.md), [vms](details/vms.md), [cli](details/cli.md), [deploy](details/deploy.md), [design-control](details/design-control.md), [design-write-path](details/design-write-path.md), [glossary](details/glossary.md), [limits](details/limits.md), [networks](details/networks.md), [promises](details/promises.md), [rights](details/rights.md), [sizing](details/sizing.md), [testing](details/testing.md), [webhook](details/webhook.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
 ## Bugs
@@ -26,10 +26,10 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 10 | 5 | 172 |
-| [Wrong answers](#wrong-answers) | 1 | 8 | 11 | 169 |
+| [Wrong answers](#wrong-answers) | 2 | 8 | 11 | 169 |
 | [Access](#access) | 1 | 11 | 0 | 38 |
-| [Hangs and outages](#hangs-and-outages) | 22 | 18 | 3 | 156 |
-| [The rest](#the-rest) | 20 | 7 | 2 | 109 |
+| [Hangs and outages](#hangs-and-outages) | 14 | 18 | 4 | 163 |
+| [The rest](#the-rest) | 17 | 8 | 2 | 116 |
 
 ## Lost data
 
@@ -228,6 +228,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
+| [foreign-snapshot-passes-for-exact](bugs/foreign-snapshot-passes-for-exact.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [exact-time-can-hold-later-writes](bugs/exact-time-can-hold-later-writes.md) | [Fixed but for a limit](../docs/limits.md) |
 | [from-of-a-retired-volume-tears-its-group](bugs/from-of-a-retired-volume-tears-its-group.md) | Fixed |
 | [kit-restore-serves-a-gap-with-no-warning](bugs/kit-restore-serves-a-gap-with-no-warning.md) | [Fixed but for a limit](../docs/limits.md) |
@@ -815,12 +816,12 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [standstill-doubts-what-was-read-before](bugs/standstill-doubts-what-was-read-before.md) | Fixed |
 | [paused-host-costs-its-pause](bugs/paused-host-costs-its-pause.md) | [Open](../docs/known-issues.md#the-rest) |
 | [as-of-in-an-unlocked-mirror-is-called-damaged](bugs/as-of-in-an-unlocked-mirror-is-called-damaged.md) | [Open](../docs/known-issues.md#the-rest) |
-| [added-fill-says-too-little](bugs/added-fill-says-too-little.md) | [Open](../docs/known-issues.md#the-rest) |
+| [added-fill-says-too-little](bugs/added-fill-says-too-little.md) | Fixed |
 | [failing-webhook-needs-no-attention](bugs/failing-webhook-needs-no-attention.md) | Fixed |
-| [release-puts-a-guest-on-a-half-filled-disk](bugs/release-puts-a-guest-on-a-half-filled-disk.md) | [Open](../docs/known-issues.md#lost-data) |
-| [vm-commands-delete-an-overlay-that-has-writes](bugs/vm-commands-delete-an-overlay-that-has-writes.md) | [Open](../docs/known-issues.md#lost-data) |
-| [half-released-guest-has-exact-points](bugs/half-released-guest-has-exact-points.md) | [Open](../docs/known-issues.md#wrong-answers) |
-| [paused-node-shrinks-a-volume-again](bugs/paused-node-shrinks-a-volume-again.md) | [Open](../docs/known-issues.md#the-rest) |
+| [release-puts-a-guest-on-a-half-filled-disk](bugs/release-puts-a-guest-on-a-half-filled-disk.md) | Fixed |
+| [vm-commands-delete-an-overlay-that-has-writes](bugs/vm-commands-delete-an-overlay-that-has-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [half-released-guest-has-exact-points](bugs/half-released-guest-has-exact-points.md) | Fixed |
+| [paused-node-shrinks-a-volume-again](bugs/paused-node-shrinks-a-volume-again.md) | Fixed |
 | [finisher-writes-for-a-long-stopped-splitter](bugs/finisher-writes-for-a-long-stopped-splitter.md) | Fixed |
 | [handover-in-a-first-copy-loses-its-sums](bugs/handover-in-a-first-copy-loses-its-sums.md) | [Open](../docs/known-issues.md#the-rest) |
 | [joined-stretches-refuse-sound-moments](bugs/joined-stretches-refuse-sound-moments.md) | [Open](../docs/known-issues.md#the-rest) |
