@@ -118,6 +118,31 @@ Task<std::optional<service::AddedVolumes>> find_served() {
   co_return std::nullopt;
 }
 
+Task<> require_whole_primaries() {
+  const service::VolumeAnswer answer = co_await service::give_volume_order(kSplitterState, {});
+  if (answer.unfinished.empty()) co_return;
+  throw Error(ErrorCode::kUsage,
+              "all stays protected: the primary of {} has yet to be filled or checked. Run `varve wait GROUP "
+              "--filled` first, or give it up with `varve volume remove`",
+              *answer.unfinished.begin());
+}
+
+// The devices are the volumes' clients, so they go first, and come back if the splitter refuses.
+Task<> remove_devices_and_volumes(service::VolumeOrder order) {
+  const auto units = enabled_attach_units();
+  for (const std::string& unit : units) co_await systemctl({"disable", "--now", unit});
+  if (order.volumes.empty()) co_return;
+  std::exception_ptr refusal;
+  try {
+    co_await service::give_volume_order(kSplitterState, order);
+    co_return;
+  } catch (const Error&) {
+    refusal = std::current_exception();
+  }
+  for (const std::string& unit : units) co_await systemctl({"enable", "--now", unit});
+  std::rethrow_exception(refusal);
+}
+
 Task<> tear_down(Invocation& invocation, const Options& options) {
   require_root_and_systemd();
   const std::optional<service::AddedVolumes> served = co_await find_served();
@@ -138,12 +163,12 @@ Task<> tear_down(Invocation& invocation, const Options& options) {
     confirm(fmt::format("This ends the protection of {}. Their disks and their history stay.",
                         fmt::join(names, ", ")),
             options.yes);
-  for (const std::string& unit : enabled_attach_units()) co_await systemctl({"disable", "--now", unit});
   if (!names.empty()) {
     // Only a splitter can tell the cluster, and forget them.
     if (!served) co_await systemctl({"start", kSplitterUnit});
-    co_await service::give_volume_order(kSplitterState, order);
+    co_await require_whole_primaries();
   }
+  co_await remove_devices_and_volumes(order);
   co_await systemctl({"disable", "--now", kSplitterUnit});
   co_await start_splitter_after({});
   std::string text =

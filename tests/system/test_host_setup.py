@@ -108,6 +108,10 @@ def test_one_command_sets_a_host_up_and_may_be_repeated_and_undone(machine):
     assert "is for the host db7" in machine.varve("setup", stranger, expect=1).stderr
 
     machine.varve("teardown", expect=2)
+    client = nbd.NBD()
+    client.connect_uri(f"nbd+unix:///my-db/logs?socket={machine.root}/run/varve/nbd.sock")
+    machine.varve("teardown", "--yes", expect=1)
+    assert machine.enabled() == {"varve-protect.service", r"varve-attach@my\x2ddb-data.service"}
     machine.kill_splitter()
     for _ in range(2):
         machine.varve("teardown", "--yes")
