@@ -29,7 +29,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [Wrong answers](#wrong-answers) | 2 | 8 | 11 | 169 |
 | [Access](#access) | 1 | 11 | 0 | 38 |
 | [Hangs and outages](#hangs-and-outages) | 14 | 18 | 4 | 163 |
-| [The rest](#the-rest) | 17 | 8 | 2 | 116 |
+| [The rest](#the-rest) | 19 | 8 | 2 | 117 |
 
 ## Lost data
 
@@ -682,6 +682,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
+| [webhook-resolves-what-a-dead-node-hides](bugs/webhook-resolves-what-a-dead-node-hides.md) | [Open](../docs/known-issues.md#the-rest) |
+| [teardown-hands-back-a-half-filled-disk](bugs/teardown-hands-back-a-half-filled-disk.md) | Fixed |
+| [node-without-etcd-keeps-the-webhook](bugs/node-without-etcd-keeps-the-webhook.md) | [Open](../docs/known-issues.md#the-rest) |
 | [empty-node-joins-a-second-etcd](bugs/empty-node-joins-a-second-etcd.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [failing-seeds-are-not-traced](bugs/failing-seeds-are-not-traced.md) | [Open](../docs/known-issues.md#the-rest) |
 | [fault-model-overclaims](bugs/fault-model-overclaims.md) | [Open](../docs/known-issues.md#the-rest) |

@@ -2,7 +2,7 @@
 
 **Found by** a model reader, at `6f33089e`. **State:** fixed.
 
-After `host setup --fill`, a teardown before the fill's end said to use the primary again, though parts of it were still zeros. `vm release` had had the same fault. It now refuses, after the same question to the splitter.
+After `host setup --fill`, a teardown before the fill's end said to use the primary again, though parts of it were still zeros. `vm release` had had the same fault. It now refuses, after the same question to the splitter. We tried that by hand, with a running splitter and a killed one, and kept no test.
 
 The same reader found two more:
 

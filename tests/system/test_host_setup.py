@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shlex
 import shutil
 import signal
@@ -71,7 +72,9 @@ class Machine:
         with suppress(OSError):
             pid = int((self.root / "run/pid").read_text())
             if "/etc/varve/host.toml" in Path(f"/proc/{pid}/cmdline").read_text():
-                os.kill(pid, signal.SIGKILL)
+                with open(os.pidfd_open(pid)) as process:
+                    os.kill(pid, signal.SIGKILL)
+                    select.select([process], [], [])  # Until then its socket would take a command.
 
 
 @pytest.fixture
