@@ -44,7 +44,7 @@ Task<> add_new_vouches(ClusterClient& cluster, LogStatus& status) {
   const std::vector<Address> nodes = co_await nodes_to_ask(cluster, status.group.name);
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
-      const NewVouchesRequest request{status.group.id};
+      const NewVouchesRequest request{status.group.id, status.state.position};
       const auto vouches = co_await cluster.rpc().call(nodes[index], request, kMemoryPatience);
       for (auto& [id, volume] : status.state.volumes) {
         if (const auto until = vouches.find(id); until != vouches.end())

@@ -13,6 +13,10 @@ constexpr int kMostTries = 5;
 
 bool is_new(const NotedVouch& vouch) { return !vouch.taken_up_at; }
 
+bool is_known_at(const NotedVouch& vouch, Position position) {
+  return vouch.taken_up_at && position >= *vouch.taken_up_at;
+}
+
 bool allows(const GroupInfo& group, const NoteVouchRequest& request) {
   return group.id == request.group && group.policy.on_overload == OverloadPolicy::kGap &&
          request.waited >= group.policy.max_stall;
@@ -51,11 +55,11 @@ Task<NoteVouchRequest::Reply> note_vouch(Kv& kv, std::string host, NoteVouchRequ
   throw Error(ErrorCode::kUnavailable, "the placement keeps changing");
 }
 
-Task<NewVouchesRequest::Reply> load_new_vouches(Kv& kv, GroupId group) {
-  const Placement placement = (co_await load<Placement>(kv, placement_key(group))).value;
+Task<NewVouchesRequest::Reply> load_new_vouches(Kv& kv, NewVouchesRequest request) {
+  const Placement placement = (co_await load<Placement>(kv, placement_key(request.group))).value;
   NewVouchesRequest::Reply found;
   for (const NotedVouch& vouch : placement.vouches) {
-    if (is_new(vouch)) found[vouch.volume] = vouch.until;
+    if (!is_known_at(vouch, request.position)) found.try_emplace(vouch.volume, vouch.until);
   }
   co_return found;
 }
@@ -64,7 +68,7 @@ Task<NewVouchesRequest::Reply> load_new_vouches(Kv& kv, GroupId group) {
 
 void serve_vouches(LogContext& context, RpcServer& server) {
   server.handle<NewVouchesRequest>(kViewersAndUp, [&context](const Identity&, NewVouchesRequest request) {
-    return load_new_vouches(context.kv, request.group);
+    return load_new_vouches(context.kv, request);
   });
   server.handle<NoteVouchRequest>(
       {Role::kHost}, [&context](Identity host, NoteVouchRequest request) -> Task<NoteVouchRequest::Reply> {
@@ -79,7 +83,7 @@ bool has_new_vouches(const Placement& placement) { return std::ranges::any_of(pl
 
 void add_vouches(GroupState& state, const Placement& placement, Position from) {
   for (const NotedVouch& vouch : placement.vouches) {
-    if (vouch.taken_up_at && from >= *vouch.taken_up_at) continue;
+    if (is_known_at(vouch, from)) continue;
     const auto found = state.volumes.find(vouch.volume);
     VolumeState* volume = found == state.volumes.end() ? nullptr : &found->second;
     const bool is_last_session = volume != nullptr && volume->session == vouch.session;

@@ -1,6 +1,7 @@
 // etcd has a host's vouch, and the open epoch goes on without knowing of it.
 #include "node/catalogue/records.h"
 #include "node/log/log_notes.h"
+#include "protocol/new_vouches.h"
 #include "unit/splitter/estate.h"
 
 namespace varve::splitter {
@@ -73,6 +74,24 @@ TEST(NotedVouches, AReaderHearsOfOneFromAnotherNodeIfTheLeaderHasNoEtcd) {
     co_await sleep_for(3s);
     const Timestamp later = co_await Estate::moment();
     EXPECT_EQ(co_await failure_of(estate.restore(later)), ErrorCode::kInGap);
+  });
+}
+
+// The next epoch may open between a leader's answer and the reader's question.
+TEST(NotedVouches, AReaderOfTheOldEpochHearsOfOneThatHasBeenTakenUp) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    UnknownVouch vouch(estate);
+    co_await vouch.save();
+    estate.etcd.heal();
+    co_await sleep_for(15s);
+    const GroupId group = vouch.log.group.id;
+    const NewVouchesRequest of_old_epoch{group, vouch.log.state.position};
+    const NewVouchesRequest of_new_epoch{group, (co_await estate.state()).position};
+    const NewVouchesRequest::Reply expected{{vouch.log.state.volumes.begin()->first, vouch.until}};
+    EXPECT_EQ(co_await estate.admin.call_any(of_old_epoch, 5s), expected);
+    EXPECT_TRUE((co_await estate.admin.call_any(of_new_epoch, 5s)).empty());
   });
 }
 
