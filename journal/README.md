@@ -501,6 +501,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [hung-state-directory-stops-all-writes](bugs/hung-state-directory-stops-all-writes.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bugs/large-writes-deadlock-two-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [log-that-went-back-never-ships](bugs/log-that-went-back-never-ships.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [leader-crashes-starve-shipping](bugs/leader-crashes-starve-shipping.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [leader-that-drops-large-packets-keeps-its-logs](bugs/leader-that-drops-large-packets-keeps-its-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [one-dead-host-refuses-the-whole-group](bugs/one-dead-host-refuses-the-whole-group.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |

@@ -222,6 +222,11 @@ Each refusal had been one or two different tests of about 960, so waiting for th
 | `d11dc2fb` | `dev`, a stall every 1.5 s. All system tests but the shares, the benchmarks and `test_deploy.py`: 850 passed | The first three below |
 | `d11dc2fb` | AddressSanitizer, a stall every second. 33 files, the newest first: 308 passed | The fourth |
 | `48f5c3b2` | `dev`, a stall every 0.4 s. Stopped for a newer commit after 178 had passed | The fifth |
+| `ad88c50e` | `dev`, a stall every second. 35 files near the latest changes, stopped for a whole run after 353 had passed | The other test of memory, with 128.6 MB against 128. CI skips it too, and we did not trace it |
+| `ad88c50e` | 2,000 seeds, on the `dev` build like those below | [Seed 301](failing-seeds.md#seed-301-at-ad88c50e) |
+| `4e20f31d` and `b847d49c` | 2,000 seeds each, and at the second 200 from 1,000,000 | None. The two listed seeds no longer fail |
+| `b847d49c` | Seeds from 2,001, stopped by hand somewhere past 3,139 | [2260](bugs/log-that-went-back-never-ships.md), and [3139](bugs/switch-to-gap-does-not-free-hosts.md#a-vouch-that-was-taken-up-too-soon-for-a-reader), which gave a wrong moment |
+| `b847d49c` with the mend of 3139 | 2,000 seeds | None |
 
 | Failure | Cause | Mend |
 | --- | --- | --- |

@@ -21,4 +21,4 @@ No fix has been tried for the others.
 
 ## Test
 
-That seed is listed in `tests/simulator/known_seeds.h`.
+By `b847d49c` that seed had gone another way.

@@ -26,4 +26,4 @@ None is built. A splitter goes alone only after its `--max-stall`, here 3.5 s, s
 
 ## Test
 
-The seed is listed in `tests/simulator/known_seeds.h`.
+None. By `b847d49c` the seed had gone another way.

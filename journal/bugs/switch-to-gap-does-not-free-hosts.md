@@ -61,3 +61,12 @@ Writing alone sets `found_loss`, which takes the gap back to the start of any do
 
 It adds about 25 lines, and nothing stored changes. `SwitchToGap.GoingAloneInDoubtTakesBackNoMomentFromBeforeTheVouch` fails without it.
 If the splitter restarts before it returns, or its host is given up, the gap still begins where the doubt did. That refuses moments which were unproven, and none that was exact.
+
+## A vouch that was taken up too soon for a reader
+
+Seed 3139 at `b847d49c` restored a wrong moment as exact. A leader had been cut off for 15 s, while three hosts vouched in etcd and wrote alone. They then attached to its old epoch, which dated their gap by their return.
+It gave a reader that state, without etcd's note. The reader asked the other nodes for new vouches, but the next epoch had opened just before, and taken them up. So none was new.
+
+The reader now names its state's position, and hears of each vouch that the log took up later. The seed passes with the same faults. `NotedVouches.AReaderOfTheOldEpochHearsOfOneThatHasBeenTakenUp` has the rule. The placement forgets a vouch only in a later change of epoch, once it has been shipped.
+
+**Wrong guess:** that the next epoch lacked the gap. It had it.

@@ -14,11 +14,7 @@ struct KnownSeed {
 };
 
 inline constexpr std::array kKnownSeeds{
-    KnownSeed{239,
-              "it should be the moment from 3.292187 to 6.599192; v0 was so from 2.729487 to 3.064384; "
-              "v1 was so from 2.729487 to 2.739633; v2 was so from 2.729487 to 4.643742",
-              "paused-host-costs-its-pause"},
-    KnownSeed{1839, "g1 refuses the unproven moments from 16.976288", "fault-model-overclaims"},
+    KnownSeed{2260, "with no fault left, g0 is not shipped", "log-that-went-back-never-ships"},
 };
 
 }  // namespace varve::sim
