@@ -28,7 +28,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [Lost data](#lost-data) | 1 | 10 | 5 | 172 |
 | [Wrong answers](#wrong-answers) | 2 | 8 | 11 | 169 |
 | [Access](#access) | 1 | 11 | 0 | 38 |
-| [Hangs and outages](#hangs-and-outages) | 14 | 18 | 4 | 163 |
+| [Hangs and outages](#hangs-and-outages) | 15 | 18 | 4 | 163 |
 | [The rest](#the-rest) | 19 | 8 | 2 | 117 |
 
 ## Lost data
