@@ -157,3 +157,50 @@ Each ran alone, old and new in turn. Every restore was exact, with no gap. The 3
 - **New 1 took 81 s from first to last, and the others 50 and 54**, though its lag never passed 23 s. The gauge skips samples in which `status` knows no lag, so it may have known none for about 25 s. No logs were kept, and the cause is not known.
 - `plan` still takes the last set's medians, and 57 MB/s for a first copy.
 - Not run: the old programs warm, their first copy more than once, 16 cores and `--nodes 3`.
+
+## The set for 0.6.0
+
+Old is `7a430f0c`, which is 0.5.0, and new is `b847d49c`. It has [the codec for text](text-codec.md), [reading back](reading-back.md), and [longer turns](small-caches.md). The machine and commands are as above, with seeds 7411 and 7412, which no tuning saw: 10,478 MB written.
+Both ran the new benchmark, each alone, in turn. Every restore was exact, with no gap. The 32 CPUs waited for the host for 58, 0.4 and 3 s in the old turns, of about 110 s each, and for **966**, 82 and 77 s in the new ones, of about 400.
+
+**The steady and the sustained rates of this set are lost.** The filter that shortened the output cut off their first digits. So it has only the rate from first to last, which includes the start and the last batch's wait, and is lower than both.
+
+| Run | First to last, MB/s | Hosts wrote | Ratio | Uplink % | Leader's CPU s/GB | Downloads % | Peak MB | Peak lag s | Quiet p99 ms, before / during | Restoring and comparing, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fifteenth, 12 cores, old 1 | 192 | 294 | 5.82 | 92 | 41.3 | 1.8 | 2454 | 26 | 2.3 / 23 | 22.5 |
+| Old 2 | 188 | 298 | 5.84 | 90 | 41.7 | 2.2 | 2650 | 26 | 2.2 / 27 | 20.1 |
+| Old 3 | 192 | 294 | 6.12 | 87 | 42.3 | 1.8 | 2430 | 23 | 3.9 / 13 | 25.0 |
+| New 1 (noisy) | 111 | 227 | 5.17 | 60 | 49.3 | 1.1 | 2347 | 53 | 4.0 / 151 | 27.9 |
+| New 2 | 158 | 294 | 6.50 | 68 | 44.0 | 2.1 | 2664 | 24 | 2.8 / 23 | 27.0 |
+| New 3 | 188 | 281 | 6.31 | 83 | 44.0 | 1.8 | 2767 | 24 | 3.3 / 21 | 23.1 |
+| Fifteenth, 8 cores, new 1 (noisy) | 129 | 240 | 6.34 | 57 | 46.0 | 0.3 | 2260 | 46 | 3.2 / 29 | 16.1 |
+| New 2 | 171 | 271 | 7.08 | 67 | 38.3 | 0.4 | 2165 | 27 | 2.3 / 15 | 14.7 |
+| New 3 | 168 | 278 | 6.78 | 69 | 38.7 | 0.6 | 2160 | 28 | 2.6 / 14 | 16.9 |
+| `--cores 12 --warm --images 0 --rate 360`, new 1 (noisy) | 248 | 353 | 9.49 | 73 | 35.1 | 0.7 | 8059 | 15 | 2.6 / 90 | 28.9 |
+| `--cores 12 --first-copy`, 4,276 MB, new 1 (noisy) | 131 | | 4.82 | 76 | 44.2 | 1.3 | 2606 | 31 | 2.9 / 17 | 13.7 |
+| `--cores 12 --rate 50`, seed 7412 alone, new 2 | 42 | 50 | 7.61 | 16 | 59.3 | 3.9 | 1030 | 17 | 4.0 / 8 | 10.4 |
+| `--nodes 3 --cores 4 --rate 91 --uplink 12`, for each survivor, new 3 | 64 | 90 | 6.37 | 85 | | 2.7 | 951 | 25.5, and 25.4 as planned | 3.4 / 13 | 14.9 |
+
+| Target | |
+| --- | --- |
+| 273 MB/s at 7.5, on 12 cores | **Missed.** A full link would carry 234 at the best of these ratios |
+| 245 at 6.9, on 8 | **Missed.** One run has the ratio, but its CPU seconds allow 209 |
+| 320 at 9, warm | The ratio is met, once. The rate is not shown |
+| 9 to 1 at 50 MB/s | **Missed** |
+| A first copy at 175 | **Missed.** A full link would carry 174 |
+| Restores within 1.25 of the old time | Met by the medians, at 1.20. That includes making and comparing the images, which hides some of the difference |
+| 12 GB | Met |
+| Three nodes, one killed, no gap, within 15% of the planned lag | Met once, but for 58 s and not two minutes |
+
+**On 12 cores the new programs reduce further, and were no faster from first to last.** Twice they were slower, once with a noisy host. The link was idle for longer. The cause is not known, and these are the suspects:
+
+- The last partial batch waits until it is 15 s old. A node that ends with less lag meets that wait, and one with more does not. It would cost no real burst anything.
+- Sorting begins when a second of packs waits for the link, and may leave too little. On 8 cores the CPU seconds were over four fifths of all that there were.
+- Batches now wait up to 3 s for longer turns. That delays the start, and may add to the end.
+
+**Twelve cores gave a lower ratio than eight, in all three turns**, with three to five times the downloads. So more cores do not yet buy a better ratio. A node of 12 has one more batch under way, and more lanes in each. We have not counted what that loses.
+On another capture the reducer alone gives 6.83 at zstd 4, without the codec. So a running node probably loses something that it does not.
+
+The roofline has not moved: with flash of a fifteenth the link binds, at 36 MB/s times the ratio. [Small caches](small-caches.md) has what the matching could still gain, and the designs that were tried for it.
+
+`plan` keeps its figures, 185 MB/s at 6.1 for 8 cores. These runs are above that ratio. They neither show nor refute that rate, which is a steady one. By it the estate of 3 GB/s does not stay under a minute of lag, with any number of cores, since 400 MB/s of uplink needs 7.2 to 1 for that.
