@@ -4,6 +4,8 @@
 // batch.
 #pragma once
 
+#include <set>
+
 #include "node/collect/sound_packs.h"
 #include "stored/pack/frame_source.h"
 
