@@ -99,7 +99,7 @@ What it costs the rate of shipping when reduction binds was not measured.
 | 1 MB/s | 0.55 | 100 | 11 | 160 |
 
 At 40 and 120 MB/s it took 0.7 cores. Each node has 14 watches on each of two members, and each hears of its progress twice a second. A note of a log's end takes a probe, the transaction and two reads that confirm it, five times a second.
-Every request passes etcd's JSON gateway, and so TLS twice. Dividing that by 600 MB/s gave the 3 to 4 s/GB, with the benchmark's own waits and questions in it. No write waits for any of it, and parsing the answers is about 1% of a node's loop.
+Every request passes etcd's JSON gateway, and so TLS twice. Asking two members has about doubled it since 0.5.0. Dividing that by 600 MB/s gives the 3 to 4 s/GB, with the benchmark's own waits and questions in it. No write waits for any of it, and parsing the answers is about 1% of a node's loop.
 One watch for each node would send it every group's notes, so that was not built.
 
 **Asking the nodes' clocks** comes once for each commit to the store or read of the present, and one round serves all the logs that wait. No write waits for it. It does not show in the profile, where all calls between nodes have under 1%.
@@ -109,7 +109,50 @@ One watch for each node would send it every group's notes, so that was not built
 **Journal space is not prepared further ahead.** Fresh blocks double a sync's time, but a journal meets them only until it has been written once: 8 GiB, or a quarter of a larger one. A real node does that in its first copies, and afterwards only when a backlog
 sets a new high mark. Filling it while calm would help a benchmark that waits first, and would make every small trial write gigabytes. Filling it under load [gained nothing](tail-latency.md#stage-by-stage-at-600-mbs). This is reasoning, and no new trial.
 
+## The merged code beside 0.5.0
+
+Three runs each, in turn with `7a430f0c`, on an idle machine of 32 cores and the model's disks. The new code is `fc424dbf` for `steady`, and `5eaf2e73` for the rest. It has all of the release's changes, so the commits' gain is
+[early writes'](primary-beside-the-journals.md#what-it-gains). Every volume was restored and compared.
+
+    /usr/bin/python3 -m bench.floor --rounds 1 --jobs steady --steady-seconds 15 --warm-up 10 --journal-size 1GiB
+    /usr/bin/python3 -m bench.floor --rounds 1 --jobs commit8k-log commit8k zipf8k seq256k --seconds 2 --warm-up 5
+    /usr/bin/python3 -m bench.floor --rounds 1 --jobs burst --steady-seconds 5 --warm-up 4
+
+| | 0.5.0 | Now | Goal |
+| --- | --- | --- | --- |
+| Sequential commits a second | 1,793; 1,789; 1,875 | 2,622; 2,450; 2,597 | |
+| Beside qemu-nbd. The floor has 0.61 to 0.65 | 0.48; 0.47; 0.48 | 0.70; 0.63; 0.68 | 0.9: **missed** |
+| Scattered commits a second | 1,818; 1,729; 1,709 | 2,396; 2,265; 2,292 | |
+| Beside qemu-nbd | 0.51; 0.45; 0.47 | 0.61; 0.61; 0.58 | 0.7: **missed** |
+| `zipf8k`, MB/s | 261; 290; 270 | 257; 265; 262 | |
+| Beside the floor | 0.71; 0.74; 0.67 | 0.70; 0.69; 0.70 | 0.8: **missed** |
+| `seq256k`, MB/s | 507; 579; 629 | 576; 498; 566 | |
+| Beside the floor | 0.80; 0.82; 0.88 | 0.92; 0.72; 0.82 | 0.85: **missed** twice |
+| A quiet group's p99 in the burst, ms | 54; 32; 12 | 7.7; 8.2; 10.4 | 5: **missed** |
+| 600 MB/s: p50, ms. The floor has 1.0 | 2.1; 2.1; 2.1 | 2.4; 2.5; 2.4 | |
+| p99, ms. The floor has 2.0 to 2.1 | 54; 8.7; 5.9 | 5.5; **661**; **1,200** | 5: **missed** |
+| Splitters, s/GB | 11.8; 12.2; 12.2 | 12.8; 12.5; 12.5 | |
+| Beside the floor's | 2.1; 2.1; 2.1 | 2.2; 2.2; 2.2 | 1.4: **missed** |
+| Nodes, s/GB | 22.3; 20.3; 20.2 | 21.3; 20.7; 20.6 | |
+| etcd, s/GB | 1.6; 2.0; 1.7 | 3.4; 3.3; 3.4 | |
+
+Not taken in this set: eight writers and pgbench, which [have their own runs](primary-beside-the-journals.md#what-it-gains), and any real disk. So the changes above have been timed only on the model.
+
+### Why p99 reached a second
+
+The trials' turns of 6 s had hidden it. We suspected the reserved core, which takes up to a sixth of such a small node from reduction. **That was wrong, or not the whole of it:** without it the runs were worse.
+These were each one turn of 15 s at `5eaf2e73`, and the counts are of lines in the nodes' logs, with the warm-up.
+
+| | p99, ms | Stolen, s | Nodes that slowed hosts | Moves of logs |
+| --- | --- | --- | --- | --- |
+| Journals of 1 GiB, and no core reserved | 2,481; 1,366; 1,421 | 2.0; 5.7; 99 | 5; 6; 5 | 4; 4; 3 |
+| Journals of 2 GiB, as built | 176; 9.6; 153 | 10; 2.5; 87 | None | 9; 7; 5 |
+
+**So the seconds are hosts being slowed on purpose, as small journals fill.** A journal of 1 GiB holds about ten seconds of this load, and on three cores shipping does not free it in time. 0.5.0 met that less, or not at all: its logs were not read.
+Which change of the release ships later or slower there is **not traced**. With 2 GiB nobody was slowed, but the machine's host was busy, and the balancer moved most groups. Those two were not told apart.
+
 ## The roofline, and what is left
 
 A splitter's goal is 1.4 times the floor. Giving up intents, deposits and the primary's threads together would save about a quarter, by the sum of the trials, and all three guard a promise.
 A node's loop sleeps only once in about ten events at this load, so a write's median is mostly turns of busy loops. Its profile has no large part. So the next step is a second loop for each node, and not a cheaper one.
+Before that, the steady load needs a run with ample journals, after the balancer has settled.

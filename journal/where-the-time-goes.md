@@ -80,6 +80,19 @@ With the kill these are the same to within a few points, but that the uplink car
 4. **One slow upload should be sent again early,** since commits go in order.
 5. **A restore fetches about twice what is live.**
 
+## Since then, on one machine
+
+The runs above have not been repeated. [On one machine](nothing-in-the-loops-way.md#the-merged-code-beside-050), with cores and a modelled disk for each party, 600 MB/s shows the first two again:
+
+| At 0.6.0 | Varve | A minimal program with the same hops |
+| --- | --- | --- |
+| Splitters, CPU s/GB | 12.5 to 12.8 | 5.6 to 5.8 |
+| Their threads' wake-ups for each write | 2.4 | 1.4 to 1.5 |
+| Nodes, CPU s/GB. Only Varve's reduce and ship | 20.6 to 21.3 | 5.5 to 5.6 |
+| p50, ms | 2.4 to 2.5 | 1.0 |
+
+The cost of a write has not fallen. System calls are little of it, and each wake-up that could go guards a promise. A busy node's loop now has a core to itself, and no longer touches fresh huge pages.
+
 ## What it found besides
 
 Real clocks and a real network refuse sound times, which no lab on one machine had shown. No clock was stepped, and they were within 15 ms of each other when we looked. Yet leaders logged steps of 4 to 9 ms, and after the run with the kill **52 of the 204
