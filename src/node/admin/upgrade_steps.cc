@@ -14,6 +14,34 @@ constexpr Duration kTimeToSettle = 5s;
 
 std::string held_key(const std::string& group) { return upgrade_key("groups/" + group); }
 
+// Until the switch the old release reads the groups, and it refuses fields that it does not know. Only a
+// policy that was changed since has a use for them. A pair is encoded as a struct is.
+Bytes encode_for_old_release(const GroupInfo& group) {
+  struct OldPolicy {
+    Duration keep_all;
+    std::vector<std::pair<Duration, Duration>> keep;
+    OverloadPolicy on_overload;
+    Duration max_stall;
+    uint32_t copies;
+    Duration bookmark_every;
+    bool bookmark_freezes;
+  };
+  struct OldGroup {
+    GroupId id;
+    std::string name;
+    OldPolicy policy;
+  };
+  const GroupPolicy& policy = group.policy;
+  std::vector<std::pair<Duration, Duration>> keep;
+  keep.reserve(policy.keep.size());
+  for (const RetentionTier& tier : policy.keep) keep.emplace_back(tier.every, tier.span);
+  const Bytes old = encode(OldGroup{group.id,
+                                    group.name,
+                                    {policy.keep_all, keep, policy.on_overload, policy.max_stall,
+                                     policy.copies, policy.bookmark_every, policy.bookmark_freezes}});
+  return decode<GroupInfo>(old).policy == policy ? old : encode(group);
+}
+
 struct Logs {
   VolumesByHost running;
   VolumesByHost may_start_alone;
@@ -106,7 +134,8 @@ Task<> release_gap_groups(Kv& kv) {
       KvTransaction release{.expect = {{key, revision}, {entry.key, entry.revision}},
                             .changes = {{entry.key, std::nullopt}}};
       group.policy.on_overload = OverloadPolicy::kGap;
-      if (group.id == decode<GroupId>(entry.value)) release.changes.push_back({key, encode(group)});
+      if (group.id == decode<GroupId>(entry.value))
+        release.changes.push_back({key, encode_for_old_release(group)});
       co_await kv.commit(std::move(release));
     }
   }
@@ -121,9 +150,9 @@ Task<bool> hold_gap_groups(Kv& kv) {
     has_changed = true;  // If the group changes meanwhile, the next call has it.
     auto [group, revision] = co_await load<GroupInfo>(kv, group_key(listed.name));
     if (std::exchange(group.policy.on_overload, OverloadPolicy::kSlow) != OverloadPolicy::kGap) continue;
-    co_await kv.commit(
-        {.expect = {{group_key(group.name), revision}},
-         .changes = {{group_key(group.name), encode(group)}, {held_key(group.name), encode(group.id)}}});
+    co_await kv.commit({.expect = {{group_key(group.name), revision}},
+                        .changes = {{group_key(group.name), encode_for_old_release(group)},
+                                    {held_key(group.name), encode(group.id)}}});
   }
   co_return has_changed;
 }
