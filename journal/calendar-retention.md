@@ -64,3 +64,5 @@ It found two ways to lose a promised point. Both are mended.
 
 - A full list of bookmarks dropped its oldest scheduled one, and the next thinning then dropped that frozen point. With one each hour and `1h:180d`, every month's went on day 171. Thinning once a day made the list fill sooner too. Now the list drops first what no tier needs, and then what the finest needs.
 - The whole moment that stands in for a damaged month's end expired by the tier's mean length, up to two days before its period. It now goes by the period. That has no test of its own.
+
+The new fields also [broke the upgrade](ci.md#the-third-whole-run-of-060), which writes some groups back while the old release still reads them.

@@ -244,3 +244,19 @@ Reading the tests found four more, none of which we saw fail:
 - **In the product,** a node refused a new token if its watch of etcd was 300 ms late, or if any other credential changed first. It now asks etcd before it refuses.
 
 **Wrong guess:** a log had a failed assertion of `nbdfuse` 1.14, and we suspected that it counts a request too late when it is preempted. With such preemptions planted, 60 rounds of parallel reads never crashed it. It had come as its server went away.
+
+## The third whole run of 0.6.0
+
+At `b847d49c`, with three mended test files, on 32 cores and a mostly cold cache. A sweep of seeds and some small builds ran beside parts of it. It took 68 minutes: the shares ended at minute 27, the other system tests at 57, and the unit tests at 68.
+**All 916 system tests that ran passed**, as did the unit tests, 2,200 seeds, the races and the models. Three stages failed, each for a cause that fails every time:
+
+| Stage | Cause | Mend |
+| --- | --- | --- |
+| Upgrade, 16 tests | A policy had gained two fields for the calendar. An upgrade holds each `gap` group by writing it back before the switch, and 0.5.0 refuses fields that it does not know. So every old node lost sight of its groups | That write has the old layout. All 37 then passed |
+| Fuzzers | The new target for text took a plain text for a stored one, and refused its own example | Two targets |
+| Lint | A header had lost an include that came through another. The lint of changed files cannot see that | The include |
+
+The first would have broken every real upgrade with a `gap` group. Its layout had been approved with the warning that old nodes must not see the new field, and neither its author nor its readers thought of that write. **Run `scripts/upgrade` after any change of a layout that is in etcd.**
+
+Before the run, 378 system tests and 48 of the 49 of the benchmarks passed on the `dev` build at `9f487113`, while each process was stopped for up to 0.9 s about every 12 s. The one that failed led to [a longer patience for uploads](long-uploads.md#our-own-patience).
+A trial by hand found one more race: a test of `host setup` gave its next command before a killed splitter had gone.

@@ -6,12 +6,12 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 
 | Target | Latest | |
 | --- | --- | --- |
-| No known issue loses data or answers wrongly | [6 and 6](../docs/known-issues.md) | **Missed** |
+| No known issue loses data or answers wrongly | [5 and 6](../docs/known-issues.md) | **Missed** |
 | 50 kills and 50 moves of a leader leave no refused time | None, on 3 and on 5 nodes, with [the new rule](evidence-against-labels.md) | Met, on one machine |
-| 10,000 new seeds pass | [About 3,100, over four builds](failing-seeds.md) | Not run |
+| 10,000 new seeds pass | [Two failed in an unfinished sweep](ci.md), and one of them is mended | **Missed** |
 | From losing the site until PostgreSQL commits, 30 s | [33 s](checked-reads.md) | **Missed** |
 | A cold release build, 30 CPU minutes | [37](cost-of-correctness.md#the-fixes-of-060) | **Missed** |
-| A whole `.ci/run`, 22 minutes warm and 35 cold | [70 minutes, partly warm](ci.md#the-second-whole-run-of-060) | **Missed** |
+| A whole `.ci/run`, 22 minutes warm and 35 cold | [68 minutes, mostly cold](ci.md#the-third-whole-run-of-060) | **Missed** |
 | Three runs in a row of the system tests | One | Not run |
 | Adding a volume beside 60 busy ones delays no write by over 50 ms | [Up to 32 ms in one run; 74 and 62 in two more](adding-volumes.md), on a loaded machine | **Missed** |
 | A guest that is protected and released waits at most 1 s, also through a kill of its splitter | [117 ms; 1.03 s with the kill](running-guests.md) | **Missed** |
@@ -22,6 +22,19 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 | Every command and route is tried with every role | [All but `mount`, `recover`, `vm`, `upgrade` and some others](rights-by-group.md) | Met in part |
 | A console that acts, with single files; a change of the authority and the key | Not built | **Missed** |
 | The customer on separate machines: p99 within 2 ms of the network's; 3 GB/s | [76 ms beside 24; 2.66 GB/s](where-the-time-goes.md) | **Missed** |
+| pgbench, sequential and scattered commits: 0.9, 0.9 and 0.7 of qemu-nbd's | [0.72, 0.60 and 0.54](primary-beside-the-journals.md#what-it-gains), on one real disk | **Missed** |
+| Eight writers' commits: 0.85 | [0.69](primary-beside-the-journals.md#what-it-gains) | **Missed** |
+| `zipf8k` and `seq256k`: 0.8 and 0.85 of the floor; a splitter's CPU: 1.4 times | [0.69 to 0.70, 0.72 to 0.92; 2.2](nothing-in-the-loops-way.md#the-merged-code-beside-050) | **Missed** |
+| A p99 of 5 ms at 600 MB/s, and for a quiet group in a burst | [5.5, 661 and 1,200 ms; 7.7 to 10.4](nothing-in-the-loops-way.md#the-merged-code-beside-050) | **Missed** |
+| The burst: 273 MB/s at 7.5 on 12 cores, and 245 at 6.9 on 8 | [111 to 188 at 5.2 to 6.5; 129 to 171 at 6.3 to 7.1](burst-benchmark.md#the-set-for-060), from first to last | **Missed** |
+| Warm, 320 at 9; 9 to 1 at 50 MB/s; a first copy at 175 | [248 at 9.5; 7.6; 131](burst-benchmark.md#the-set-for-060), once each | **Missed** |
+| Restores within 1.25 of the old time; 12 GB for a node | [1.20; 8.1 GB](burst-benchmark.md#the-set-for-060) | Met, the first by the medians |
+| A mirror moves 3 times its bucket | [3.06 and 3.04](mirror-proof.md), at 0.2 GB | **Missed**, narrowly |
+| A collection of 200 tiered groups takes under 60 s | [65 s for 48 groups, simulated](upkeep-on-every-node.md) | Not run |
+| `plan`: requests and downloads at half of storage | [2.9 times, or 0.49 with an upkeep node](thinning-once-a-day.md) | **Missed** |
+| Calendar retention | [Built](calendar-retention.md) | Met |
+| An idle node takes 5% of a core | [10 to 12%, with 250 groups on three nodes](idle-logs.md) | **Missed** |
+| A manual of 60,000 words | 64,000 | **Missed** |
 
 The rest of this page has the targets of 0.4.0.
 
