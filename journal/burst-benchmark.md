@@ -204,3 +204,32 @@ On another capture the reducer alone gives 6.83 at zstd 4, without the codec. So
 The roofline has not moved: with flash of a fifteenth the link binds, at 36 MB/s times the ratio. [Small caches](small-caches.md) has what the matching could still gain, and the designs that were tried for it.
 
 `plan` keeps its figures, 185 MB/s at 6.1 for 8 cores. These runs are above that ratio. They neither show nor refute that rate, which is a steady one. By it the estate of 3 GB/s does not stay under a minute of lag, with any number of cores, since 400 MB/s of uplink needs 7.2 to 1 for that.
+
+## The same programs on a calm host
+
+`b847d49c` again, with a switch for each suspect, on a fresh machine and fresh captures of the same seeds. The 32 CPUs waited for the host for under a second in each turn. **0.5.0 was not run beside these**, and a capture's timing changes its bytes, so they do not compare with the last table.
+
+The command is `$B --calm 2 --cores N`. The runs without a switch were restored exactly, with no gap, in 22 to 26 s, and in 14 on 8 cores. The others were not restored.
+
+| Run | Sustained MB/s | Steady | First to last | Ratio | Leader's CPU s/GB | Downloads % | Peak lag s | Quiet p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **12 cores** | 247 | 259 | 213 | 7.16 | 38.7 | 1.8 | 18 | 15 |
+| Again | 240 | 201 | 209 | 7.05 | 38.9 | 1.9 | 21 | 64 |
+| Again | 234 | 227 | 191 | 6.76 | 41.5 | 1.9 | 21 | 45 |
+| No sorting | 243 | 233 | 203 | 6.80 | 34.9 | 1.5 | 23 | 104 |
+| Sorting leaves 2 s of packs for the link, not 1 | 258 | 230 | 218 | 7.16 | 36.7 | 1.7 | 18 | 15 |
+| No wait for longer turns | 251 | 251 | 203 | 7.10 | 39.6 | 1.9 | 19 | 13 |
+| No borrowing of its own frames | 252 | 247 | 209 | 7.12 | 39.3 | 0.5 | 18 | 13 |
+| Again | 251 | 218 | 168 | 7.10 | 40.2 | 0.9 | 18 | 11 |
+| Five batches under way, not six | 236 | 213 | 205 | 6.95 | 39.2 | 1.7 | 19 | 11 |
+| **8 cores** | 201 | 202 | 191 | 7.56 | 32.3 | 0.4 | 21 | 10 |
+
+The goals are still **missed**: 273 at 7.5 on 12 cores, and the rate of 245 on 8. Three equal runs differ by 5%, so a single run shows only what is larger than that.
+
+- **The low rates from first to last can be the last batch's wait.** In the run that gave 168, the link was full as in the others, then idle for 12 s, and then carried a few MB. That would explain the 158 above too.
+- **A reserve of 2 s is the one lead.** It was the only run whose link was full from the sixth second to the end. In all others it fell to between 21 and 29 MB/s for a while in the first 18 s. That happened without sorting too, so one run does not prove it.
+- **The wait for longer turns shows no gain in a node**, and no loss. It stays on the strength of the reducer's 2%.
+- Borrowing and the sixth batch are not why 12 cores reduce less than 8. Borrowing gains nothing here for its downloads.
+- **Eight cores reduce further, at a lower rate, with the link a quarter idle.** Their cores are the limit, so they sort little. That leaves what a full link or a higher rate does to the caches, as [once before](ratio-at-speed.md). It is worth about 0.7 of the ratio beside the run without sorting, which with sorting would carry the burst. The next step is to count the slices that are not cut in a running node.
+
+The run on 8 cores bears out what `plan` assumes, 185 MB/s at 6.1, with room to spare. It is one run, so the figures stay.
