@@ -26,7 +26,7 @@ Each row has the latest figure that the manual or this journal records. *Met* me
 | Eight writers' commits: 0.85 | [0.69](primary-beside-the-journals.md#what-it-gains) | **Missed** |
 | `zipf8k` and `seq256k`: 0.8 and 0.85 of the floor; a splitter's CPU: 1.4 times | [0.69 to 0.70, 0.72 to 0.92; 2.2](nothing-in-the-loops-way.md#the-merged-code-beside-050) | **Missed** |
 | A p99 of 5 ms at 600 MB/s, and for a quiet group in a burst | [5.5, 661 and 1,200 ms; 7.7 to 10.4](nothing-in-the-loops-way.md#the-merged-code-beside-050) | **Missed** |
-| The burst: 273 MB/s at 7.5 on 12 cores, and 245 at 6.9 on 8 | [111 to 188 at 5.2 to 6.5; 129 to 171 at 6.3 to 7.1](burst-benchmark.md#the-set-for-060), from first to last | **Missed** |
+| The burst: 273 MB/s at 7.5 on 12 cores, and 245 at 6.9 on 8 | [234 to 247 at 6.8 to 7.2; 201 at 7.6, once](burst-benchmark.md#the-set-for-060), on a calm host | **Missed** |
 | Warm, 320 at 9; 9 to 1 at 50 MB/s; a first copy at 175 | [248 at 9.5; 7.6; 131](burst-benchmark.md#the-set-for-060), once each | **Missed** |
 | Restores within 1.25 of the old time; 12 GB for a node | [1.20; 8.1 GB](burst-benchmark.md#the-set-for-060) | Met, the first by the medians |
 | A mirror moves 3 times its bucket | [3.06 and 3.04](mirror-proof.md), at 0.2 GB | **Missed**, narrowly |
