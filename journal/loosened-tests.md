@@ -901,3 +901,13 @@ A model reader found these in the diff of `tests`, `lab` and `bench` from `a784d
 | The case `bucket-that-demands-an-encryption-header` no longer demands the header on an upload's parts, where S3 refuses it, and denies it there. It passes only if the group ships, where better advice was enough before | By a model reader: stricter |
 | The case `proxy-that-ends-long-uploads-stops-shipping` has a limit of 12 s and 60 MB, for 60 s and 150 MB. With the old figures it passed without a cut. With the new it fails on the old programs | By a model reader: as strict, though it would still pass with no cut |
 | `test_a_position_that_only_a_lost_catalogue_has_is_damage` deletes catalogues until neither the time nor the position restores | The write could be shipped before that time, so the position rightly outlasted one deletion. A model reader found it looser, since one restore could fail in another way meanwhile. Now each must have the write, or end as damage |
+
+## After the third whole run
+
+| Change | Checked |
+| --- | --- |
+| The test of renewals waited for the new certificate to be served, once the warnings had ended | By a model reader: **looser**, so it is undone. The test now only passes over a `status` that could not read etcd. Nobody else has checked that |
+| The test of a release in a fill reads sector 0 before the store fails | By a model reader: as strict in its assertions, though a start without that read is no longer tried |
+| `test_host_setup.py`, the fixtures' exemptions, and the two fuzz targets for text | By a model reader: stricter |
+| A mount namespace for each worker, and 12 workers for 16 | By a model reader: as strict, with less incidental load |
+| `known_seeds.h` drops 239 and 1839, and lists 2260 | By a model reader: no judge has a new excuse, and CI's seeds are no milder. Those two seeds no longer show their bugs, which stay open |

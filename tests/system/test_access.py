@@ -166,7 +166,9 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
     configs = {name: Path(process["config"]) for name, process in processes.items()}
 
     def warnings():
-        found = [each for each in lab.json("status")["attention"] if each["cause"] == "certificate-expiring"]
+        if (status := lab.json("status"))["etcd"] != "up":
+            return None  # Such a report knows of no certificate.
+        found = [each for each in status["attention"] if each["cause"] == "certificate-expiring"]
         return {subject.split("/")[0] for each in found for subject in each["subjects"]} & {"node2", "etcd"}
 
     def renewed_copy(name, *arguments):
@@ -184,11 +186,10 @@ def test_renewals_of_a_node_and_an_etcd_member_count_once_in_place_and_need_no_r
 
     for name, copy in copies.items():
         copy.replace(configs[name])
-    wait_until(lambda: not warnings(), "the warnings to end")
+    wait_until(lambda: warnings() == set(), "the warnings to end")
     for name, section, port in (("node2", "tls", 1), ("etcd2", "etcd", 0)):
         pem = tomllib.loads(configs[name].read_text())[section]["certificate"]
-        renewed = ssl.PEM_cert_to_DER_cert(pem)
-        wait_until(lambda: certificate_at(lab, processes[name]["ports"][port]) == renewed, "its use")
+        assert certificate_at(lab, processes[name]["ports"][port]) == ssl.PEM_cert_to_DER_cert(pem)
 
     wait_until(lambda: lab.varve("doctor", expect=None).returncode == 0, "a healthy cluster")
     assert {name: lab.process(name)["pid"] for name in processes} == {
